@@ -23,7 +23,7 @@ import io.batondb.server.rolestore.RoleStoreLogin;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
 import io.batondb.server.warmup.WarmUpTrigger;
 import io.batondb.storage.log.WriteAheadLog;
-import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.storage.rows.LocalRowStore;
 import io.batondb.storage.rows.RowStoreSettings;
 import io.batondb.transport.NettyRuntime;
 import io.batondb.transport.TransportSecurity;
@@ -117,7 +117,7 @@ final class ServerInstance implements Disk {
     long heapBytes = Runtime.getRuntime().maxMemory();
     NodeSettings settings = config.createNodeSettings(heapBytes);
     var rows =
-        RocksRowStore.open(
+        LocalRowStore.open(
             directory.getRowDirectory(),
             RowStoreSettings.forProcess()
                 .withDiskReserve(settings.diskReserveBytes())

@@ -11,7 +11,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.server.codec.ThreadedCodecPool;
 import io.batondb.storage.log.LogSettings;
 import io.batondb.storage.log.WriteAheadLog;
-import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.storage.rows.LocalRowStore;
 import io.batondb.storage.rows.RowStoreSettings;
 import io.batondb.transport.NettyRuntime;
 import io.batondb.transport.TransportSecurity;
@@ -59,7 +59,7 @@ final class ScratchPair implements AutoCloseable, Disk {
               onFailure);
       closeActions.add(log::close);
       var rows =
-          RocksRowStore.open(
+          LocalRowStore.open(
               directory.resolve(name + "-rows"),
               RowStoreSettings.forHeap(MEMORY_BYTES),
               runtime.getScheduler(),

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.core.port.Retention;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.rocksdb.RocksIterator;
  * The contents of RocksDB at one moment. Thread-safe; it must not be closed while an iterator is
  * acquired.
  */
-final class FileView implements AutoCloseable {
+final class FileView implements SegmentView, AutoCloseable {
   /** The deleted entries that one step of a look-up may pass, which takes about a millisecond. */
   static final int MAX_SKIPPED_ENTRIES = 4096;
 
@@ -33,6 +34,11 @@ final class FileView implements AutoCloseable {
     snapshot = database.getSnapshot();
     lookupOptions = createLookupOptions(true);
     scanOptions.setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
+  }
+
+  @Override
+  public Reader openReader(long segmentId, Retention retention) {
+    return new FamilyReader(this, segmentId, retention);
   }
 
   /** Returns the families in which {@code segmentId} may have rows. */

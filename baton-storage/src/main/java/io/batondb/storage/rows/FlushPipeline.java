@@ -1,39 +1,26 @@
 package io.batondb.storage.rows;
 
-import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
-import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.Batcher;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 
 /**
- * Moves write buffers into the files, and keeps the current view of those files. Only the owner
- * thread calls it.
+ * Moves write buffers into the files. Only the owner thread calls it.
  *
- * <p>Flushes are numbered, and each writes one file per column family. Normally one is open. A
- * keyspace that has been sealed for a snapshot continues in the next, so that the view after a
- * flush has exactly the snapshot's rows, and no snapshot retains heap.
+ * <p>Flushes are numbered. Normally one is open. A keyspace that has been sealed for a snapshot
+ * continues in the next, so that the view after a flush has exactly the snapshot's rows, and no
+ * snapshot retains heap.
  */
 final class FlushPipeline {
   private static final int MAX_OPEN_FLUSHES = 4;
   private static final int MAX_PENDING_FLUSHES = 16;
   private static final int OVERLOAD_BUFFER_COUNT = 3;
-  private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final long IDLE_ITERATOR_TIMEOUT_MILLIS = 1000;
-  private static final long RECLAIM_DELAY_MILLIS = 100;
-  private static final long URGENT_RECLAIM_DELAY_MILLIS = 10;
-  private static final long SPACE_CHECK_DELAY_MILLIS = 100;
 
   /**
    * The replicas of a partition get the same rows, and would otherwise all flush at the same
@@ -41,13 +28,8 @@ final class FlushPipeline {
    */
   private static final double CHECKPOINT_JITTER = 0.125;
 
-  private final RowFiles files;
-  private final Workers workers;
-  private final ScheduledExecutorService flushThread;
-  private final FlushPacer pacer;
-  private final SpaceReclaimer reclaimer;
+  private final FileEngine engine;
   private final ChunkPool chunkPool;
-  private final LargeTables largeTables;
   private final long bufferBytes;
 
   /**
@@ -70,8 +52,6 @@ final class FlushPipeline {
 
   private long uncheckpointedBytes;
   private long checkpointDueBytes;
-  private Shared<FileView> view;
-  private volatile RowStoreMetrics.Disk diskMetrics = RowStoreMetrics.Disk.NONE;
 
   private static final class Flush {
     final IntObjectMap<Shared<WriteBuffer>> buffersByKeyspace = new IntObjectHashMap<>();
@@ -81,48 +61,18 @@ final class FlushPipeline {
     long memoryBytes;
   }
 
-  FlushPipeline(RowFiles files, Workers workers, long bufferBytes) {
-    this.files = files;
-    this.workers = workers;
+  FlushPipeline(FileEngine engine, Workers workers, long bufferBytes) {
+    this.engine = engine;
     this.bufferBytes = bufferBytes;
     checkpointDueBytes = chooseCheckpointDueBytes();
-    largeTables = new LargeTables(files, bufferBytes);
     chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
-    flushThread = workers.createBackgroundPool("rows-flush", 1);
-    pacer = new FlushPacer(workers, System::nanoTime);
-    reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
     unreferencedSegmentIds =
-        new Batcher<>(workers::runOnOwner, Integer.MAX_VALUE, this::deleteSegments);
-    view = shareView(files.openView());
-    workers
-        .createPool("rows-space", 1)
-        .scheduleWithFixedDelay(
-            workers.guardTask(() -> files.getCompactionSpace().enforceBudget(files.getDatabase())),
-            0,
-            SPACE_CHECK_DELAY_MILLIS,
-            TimeUnit.MILLISECONDS);
-    flushThread.scheduleWithFixedDelay(
-        workers.guardTask(files::closeIdleIterators),
-        IDLE_ITERATOR_TIMEOUT_MILLIS,
-        IDLE_ITERATOR_TIMEOUT_MILLIS,
-        TimeUnit.MILLISECONDS);
-    scheduleReclaimStep();
+        new Batcher<>(workers::runOnOwner, Integer.MAX_VALUE, engine::deleteSegments);
   }
 
-  private void scheduleReclaimStep() {
-    flushThread.schedule(
-        workers.guardTask(() -> {
-          reclaimer.runStep();
-          diskMetrics = files.collectMetrics();
-          scheduleReclaimStep();
-        }),
-        reclaimer.hasUrgentWork() ? URGENT_RECLAIM_DELAY_MILLIS : RECLAIM_DELAY_MILLIS,
-        TimeUnit.MILLISECONDS);
-  }
-
-  /** Returns the view that has exactly the rows that have left the segments' buffers. */
-  Shared<FileView> getView() {
-    return view;
+  /** Returns the view that has exactly the rows that have left the buffers of {@code segmentId}. */
+  Shared<? extends SegmentView> getView(long segmentId) {
+    return engine.getView(segmentId);
   }
 
   /**
@@ -149,7 +99,7 @@ final class FlushPipeline {
     pendingBytes += addedBytes;
     retainedBytes += countBytes(arena) - previousBytes;
     uncheckpointedBytes += addedBytes;
-    pacer.setBacklog((double) pendingBytes / bufferBytes);
+    engine.setBacklog((double) pendingBytes / bufferBytes);
     // The margin lets the checkpoint that is due near bufferBytes share its flush with the rows.
     if (openBytes >= bufferBytes + bufferBytes / 4
         || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
@@ -231,74 +181,29 @@ final class FlushPipeline {
   private void startOpenFlushes() {
     for (; firstOpenNumber < getEndNumber(); firstOpenNumber++) {
       Flush flush = getFlush(firstOpenNumber);
-      List<FlushWriter.Input> inputs = new ArrayList<>();
+      List<FlushInput> inputs = new ArrayList<>();
       for (Segment segment : flush.segments) {
-
         inputs.add(
-            new FlushWriter.Input(
+            new FlushInput(
                 segment.getId(),
                 segment.getTableId(),
                 flush.buffersByKeyspace.get(segment.getKeyspace()).get(),
                 segment.getRetention()));
       }
-      flushThread.execute(
-          workers.guardTask(() -> writeFiles(inputs, flush.memoryBytes, flush.metadata)));
+      engine.startFlush(inputs, flush.memoryBytes, flush.metadata, this::completeFlush);
     }
     writableBuffers.clear();
     openBytes = 0;
-  }
-
-  private void writeFiles(
-      List<FlushWriter.Input> inputs, long memoryBytes, @Nullable StoreMetadata metadata)
-      throws IOException, RocksDBException, InterruptedException {
-    files.paceCompaction();
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < files.getFlushDelay().toNanos()
-        || !files.getCompactionSpace().canFlush(memoryBytes)) {
-      if (workers.isStopped()) {
-        return;
-      }
-      Thread.sleep(COMPACTION_POLL_INTERVAL);
-    }
-    largeTables.updateTables(inputs);
-    pacer.runTasks(FlushWriter.createTasks(files, pacer, largeTables, inputs));
-    if (workers.isStopped()) {
-      return; // A task has failed or was skipped, so the metadata must not be checkpointed.
-    }
-    if (metadata != null) {
-      files.writeMetadata(metadata);
-    }
-    files.getCompactionSpace().updateBudget();
-    publishView(this::completeFlush);
   }
 
   private void completeFlush() {
     Flush flush = pendingFlushes.removeFirst();
     firstPendingNumber++;
     pendingBytes -= flush.memoryBytes;
-    pacer.setBacklog((double) pendingBytes / bufferBytes);
+    engine.setBacklog((double) pendingBytes / bufferBytes);
     flush.segments.forEach(Segment::removeOldestBuffer);
     flush.buffersByKeyspace.values().forEach(Shared::release);
     flush.callbacks.forEach(Runnable::run);
-  }
-
-  /**
-   * Called on the flush thread. Replaces the view on the owner thread, and then runs {@code
-   * onPublished} there.
-   */
-  private void publishView(Runnable onPublished) {
-    FileView nextView = files.openView();
-    workers.runOnOwner(() -> {
-      view.release();
-      view = shareView(nextView);
-      onPublished.run();
-    });
-  }
-
-  private Shared<FileView> shareView(FileView fileView) {
-    return new Shared<>(
-        fileView,
-        released -> flushThread.execute(workers.guardTask(() -> files.closeView(released))));
   }
 
   /**
@@ -309,17 +214,6 @@ final class FlushPipeline {
     unreferencedSegmentIds.add(segment.getId(), 1);
   }
 
-  /** Frees the space of {@code segmentIds}. Any thread may call this. */
-  void deleteSegments(List<Long> segmentIds) {
-    flushThread.execute(workers.guardTask(() -> reclaimer.deleteSegments(segmentIds)));
-  }
-
-  /** Lets the flush thread reclaim what the current retention of {@code segment} hides. */
-  void updateRetention(Segment segment) {
-    Retention retention = segment.getRetention();
-    flushThread.execute(() -> reclaimer.setRetention(segment.getId(), retention));
-  }
-
   private long chooseCheckpointDueBytes() {
     return Math.round(
         bufferBytes
@@ -328,14 +222,6 @@ final class FlushPipeline {
 
   long getPendingBytes() {
     return pendingBytes;
-  }
-
-  long getFreeDiskBytes() {
-    return files.getCompactionSpace().getMeasuredFreeBytes();
-  }
-
-  RowStoreMetrics.Disk getDiskMetrics() {
-    return diskMetrics;
   }
 
   boolean isCheckpointDue() {

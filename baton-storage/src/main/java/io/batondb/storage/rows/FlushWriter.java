@@ -1,7 +1,5 @@
 package io.batondb.storage.rows;
 
-import io.batondb.core.port.Retention;
-import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,15 +61,6 @@ final class FlushWriter implements AutoCloseable {
     }
   }
 
-  /** The buffered mutations of one segment, and its retention when they were sealed. */
-  record Input(long segmentId, int tableId, WriteBuffer buffer, Retention retention) {
-    /** Returns the rule by which the rows go to windows, or null if they are permanent. */
-    @Nullable ExpiryRule findWindowRule() {
-      ExpiryRule rule = retention.rule();
-      return rule != null && rule.isMonotonic() ? rule : null;
-    }
-  }
-
   private FlushWriter(RowFiles files, LargeTables largeTables) {
     this.files = files;
     this.largeTables = largeTables;
@@ -82,9 +71,9 @@ final class FlushWriter implements AutoCloseable {
    * see none of it before the next view.
    */
   static List<Workers.Task> createTasks(
-      RowFiles files, FlushPacer pacer, LargeTables largeTables, List<Input> inputs) {
+      RowFiles files, FlushPacer pacer, LargeTables largeTables, List<FlushInput> inputs) {
     return inputs.stream()
-        .sorted(Comparator.comparingLong(Input::segmentId))
+        .sorted(Comparator.comparingLong(FlushInput::segmentId))
         .collect(
             Collectors.groupingBy(input -> {
               WindowLayout layout = largeTables.findLayout(input);
@@ -97,11 +86,11 @@ final class FlushWriter implements AutoCloseable {
   }
 
   private static void writeShard(
-      RowFiles files, FlushPacer pacer, LargeTables largeTables, List<Input> inputs)
+      RowFiles files, FlushPacer pacer, LargeTables largeTables, List<FlushInput> inputs)
       throws InterruptedException, IOException, RocksDBException {
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
       try (var writer = new FlushWriter(files, largeTables)) {
-        for (Input input : inputs) {
+        for (FlushInput input : inputs) {
           pacer.pauseIfDue();
           writer.writeSegment(input);
         }
@@ -162,12 +151,12 @@ final class FlushWriter implements AutoCloseable {
     return true;
   }
 
-  private void writeSegment(Input input) throws IOException, RocksDBException {
+  private void writeSegment(FlushInput input) throws IOException, RocksDBException {
     long segmentId = input.segmentId();
     WindowLayout layout = largeTables.findLayout(input);
     long nowMicros =
         Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
-    RowCursor cursor = input.buffer().sortAllRows().openCursor(input.tableId(), KeyInterval.ALL);
+    RowCursor cursor = input.openCursor();
     List<Output> olderOutputs = null;
     Output target = null;
     byte[] keyPrefix = RowFormat.createFileKey(segmentId, new byte[0], 0, 0);
@@ -200,7 +189,7 @@ final class FlushWriter implements AutoCloseable {
 
   /** Returns null if {@code row} need not be stored. */
   private static @Nullable FamilyName chooseFamily(
-      Input input, @Nullable WindowLayout layout, StoredRow row, long nowMicros) {
+      FlushInput input, @Nullable WindowLayout layout, StoredRow row, long nowMicros) {
     if (row.getKind() == RowFormat.KIND_REMOVAL) {
       return null;
     }

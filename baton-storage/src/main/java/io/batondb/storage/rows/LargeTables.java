@@ -37,7 +37,7 @@ final class LargeTables {
   }
 
   /** Returns the windows for the rows of {@code input}, or null if they are permanent. */
-  @Nullable WindowLayout findLayout(FlushWriter.Input input) {
+  @Nullable WindowLayout findLayout(FlushInput input) {
     ExpiryRule rule = input.findWindowRule();
     if (rule == null) {
       return null;
@@ -48,11 +48,11 @@ final class LargeTables {
   }
 
   /** Examines the table with windows that has the most bytes in {@code inputs}. */
-  void updateTables(List<FlushWriter.Input> inputs) throws RocksDBException {
+  void updateTables(List<FlushInput> inputs) throws RocksDBException {
     Map<Integer, Long> bytesByTable = estimateTableBytes(inputs);
     int tableId = 0;
     long maxBytes = -1;
-    for (FlushWriter.Input input : inputs) {
+    for (FlushInput input : inputs) {
       long byteCount = bytesByTable.getOrDefault(input.tableId(), 0L);
       if (byteCount > maxBytes && input.findWindowRule() != null) {
         tableId = input.tableId();
@@ -68,10 +68,10 @@ final class LargeTables {
   }
 
   /** Samples rows, because the tables of a keyspace share its buffer. */
-  private static Map<Integer, Long> estimateTableBytes(List<FlushWriter.Input> inputs) {
+  private static Map<Integer, Long> estimateTableBytes(List<FlushInput> inputs) {
     Map<Integer, Long> bytesByTable = new HashMap<>();
     var scratch = new StoredRow();
-    for (WriteBuffer buffer : inputs.stream().map(FlushWriter.Input::buffer).distinct().toList()) {
+    for (WriteBuffer buffer : inputs.stream().map(FlushInput::buffer).distinct().toList()) {
       RowArena arena = buffer.getArena();
       for (int count = 0; count < SAMPLE_ROWS_PER_BUFFER; count++) {
         int row = ThreadLocalRandom.current().nextInt(arena.getRowCount());
@@ -86,11 +86,11 @@ final class LargeTables {
   }
 
   /** Extrapolates from one segment, because hash partitioning gives all a similar size. */
-  private boolean isLarge(int tableId, List<FlushWriter.Input> inputs) throws RocksDBException {
+  private boolean isLarge(int tableId, List<FlushInput> inputs) throws RocksDBException {
     if (!tableIds.isEmpty() && files.listFamilies().size() >= MAX_FAMILY_COUNT) {
       return false;
     }
-    List<FlushWriter.Input> tableInputs =
+    List<FlushInput> tableInputs =
         inputs.stream().filter(input -> input.tableId() == tableId).toList();
     long segmentId = tableInputs.getFirst().segmentId();
     byte[] start = RowFormat.createSegmentStart(segmentId);

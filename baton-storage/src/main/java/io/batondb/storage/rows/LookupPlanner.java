@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ final class LookupPlanner {
 
   private final ReadQueue lookups;
   private final ReadQueue scans;
-  private final Supplier<Shared<FileView>> getView;
+  private final LongFunction<Shared<? extends SegmentView>> getView;
   private final long maxKeyCount;
 
   /** The least recently used first. */
@@ -65,7 +65,10 @@ final class LookupPlanner {
   }
 
   LookupPlanner(
-      ReadQueue lookups, ReadQueue scans, Supplier<Shared<FileView>> getView, long maxKeyCount) {
+      ReadQueue lookups,
+      ReadQueue scans,
+      LongFunction<Shared<? extends SegmentView>> getView,
+      long maxKeyCount) {
     this.lookups = lookups;
     this.scans = scans;
     this.getView = getView;
@@ -258,6 +261,12 @@ final class LookupPlanner {
       Runnable onDamaged) {
     queue.submitRead(
         new ReadQueue.Read(
-            segment, getView.get(), segment.get().getBuffers(), query, plan, onRead, onDamaged));
+            segment,
+            getView.apply(segment.get().getId()),
+            segment.get().getBuffers(),
+            query,
+            plan,
+            onRead,
+            onDamaged));
   }
 }

@@ -6,6 +6,7 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -74,14 +75,14 @@ final class PageReader {
             .iterator();
   }
 
-  static Result readPage(ReadQueue.Read read) throws RocksDBException {
+  static Result readPage(ReadQueue.Read read) throws IOException, RocksDBException {
     return readPage(
         read,
         read.plan().emptyRanges().isEmpty() ? RowSources.Mode.POOLED : RowSources.Mode.BOUNDED);
   }
 
   private static Result readPage(ReadQueue.Read read, RowSources.Mode mode)
-      throws RocksDBException {
+      throws IOException, RocksDBException {
     KeyInterval interval = KeyInterval.from(read.query().range());
     try (var sources = new RowSources(read, interval)) {
       var reader = new PageReader(read, interval, sources, mode);
@@ -109,7 +110,7 @@ final class PageReader {
    * With tombstones, absent rows never end a page: how many are still stored differs between
    * replicas.
    */
-  private Result collectRows(int maxSkippedRows) throws RocksDBException {
+  private Result collectRows(int maxSkippedRows) throws IOException, RocksDBException {
     var page = new RowBlock.Builder();
     List<Long> positions =
         query.minPosition() == RowQuery.NO_POSITIONS ? List.of() : new ArrayList<>();
@@ -151,7 +152,7 @@ final class PageReader {
   }
 
   /** Returns the winning mutation of the next key that has one. It is valid until the next call. */
-  @Nullable StoredRow findNextRow() throws RocksDBException {
+  @Nullable StoredRow findNextRow() throws IOException, RocksDBException {
     while (moveToNextKey()) {
       StoredRow winner = null;
       for (RowCursor cursor : currentCursors) {
@@ -166,7 +167,7 @@ final class PageReader {
     return null;
   }
 
-  private boolean moveToNextKey() throws RocksDBException {
+  private boolean moveToNextKey() throws IOException, RocksDBException {
     for (RowCursor cursor : currentCursors) {
       if (!cursor.advance()) {
         cursors.remove(cursor);

@@ -42,7 +42,7 @@ final class ReadQueue {
    */
   record Read(
       Shared<Segment> segment,
-      Shared<FileView> files,
+      Shared<? extends SegmentView> files,
       List<Shared<WriteBuffer>> buffers,
       RowQuery query,
       PageReader.Plan plan,
@@ -50,7 +50,7 @@ final class ReadQueue {
       Runnable onDamaged) {
     Read(
         Shared<Segment> segment,
-        Shared<FileView> files,
+        Shared<? extends SegmentView> files,
         List<Shared<WriteBuffer>> buffers,
         RowQuery query,
         Consumer<RowPage> onRead,
@@ -137,6 +137,8 @@ final class ReadQueue {
         throw failure;
       }
       damagedSegments.addSegment(segmentId, failure);
+    } catch (DamagedRunException failure) {
+      damagedSegments.addSegment(segmentId, failure);
     } catch (RuntimeException failure) {
       logFailure(read, failure);
     }
@@ -144,7 +146,8 @@ final class ReadQueue {
   }
 
   /** After a failed removal or a failure of the read, the rest of the range is a gap. */
-  private SalvagePage salvagePage(Read read, SalvageQuery salvage) throws RocksDBException {
+  private SalvagePage salvagePage(Read read, SalvageQuery salvage)
+      throws IOException, RocksDBException {
     try {
       if (!damagedSegments.hasFailedRemoval(read.segment().get().getId())) {
         return new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());

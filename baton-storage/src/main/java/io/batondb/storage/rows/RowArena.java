@@ -151,6 +151,11 @@ final class RowArena {
     return chunkBytes + (long) index.hashes.length * INDEX_BYTES_PER_ROW;
   }
 
+  /** Another thread may call this once the owner thread has handed the arena over. */
+  boolean hasRemovals() {
+    return hasRemovals;
+  }
+
   int getRowCount() {
     return rowCount.getAcquire();
   }

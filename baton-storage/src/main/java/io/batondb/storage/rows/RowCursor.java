@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import java.io.IOException;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -8,7 +9,7 @@ import org.rocksdb.RocksDBException;
  */
 interface RowCursor {
   /** Moves to the next row, and returns false if there is none. */
-  boolean advance() throws RocksDBException;
+  boolean advance() throws IOException, RocksDBException;
 
   /** Returns the current row, which is valid until {@link #advance}. */
   StoredRow getRow();

@@ -27,7 +27,14 @@ final class RowFormat {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private RowFormat() {}
+
+  static int getInt(byte[] data, int offset) {
+    return (int) INTS.get(data, offset);
+  }
 
   static long getLong(byte[] data, int offset) {
     return (long) LONGS.get(data, offset);

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
- * The memory and threads of a {@link RocksRowStore}.
+ * The memory and threads of a {@link LocalRowStore}.
  *
  * @param bufferBytes the size at which the write buffer is flushed. The store reports overload when
  *     it holds three times this much heap.

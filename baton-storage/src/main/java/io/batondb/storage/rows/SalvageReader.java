@@ -4,6 +4,7 @@ import io.batondb.core.port.Retention;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.SalvagePage;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ record SalvageReader(ReadQueue.Read read, byte @Nullable [] toKey) {
   /** The key after a gap may be longer than the one before it. */
   private static final int MIN_SEARCH_KEY_BYTES = 128;
 
-  SalvagePage readPage(byte[] fromKey) throws RocksDBException {
+  SalvagePage readPage(byte[] fromKey) throws IOException, RocksDBException {
     var rows = new RowBlock.Builder();
     byte[] nextKey = fromKey;
     KeyInterval interval = createInterval(fromKey);
@@ -38,7 +39,7 @@ record SalvageReader(ReadQueue.Read read, byte @Nullable [] toKey) {
         nextKey = Arrays.copyOf(key, key.length + 1);
       }
       return new SalvagePage(rows.build(), null, nextKey);
-    } catch (RocksDBException failure) {
+    } catch (RocksDBException | DamagedRunException failure) {
       requireDamage(failure);
       return new SalvagePage(rows.build(), nextKey, findReadableKey(nextKey));
     }
@@ -49,7 +50,7 @@ record SalvageReader(ReadQueue.Read read, byte @Nullable [] toKey) {
   }
 
   /** Treats keys as numbers: increases the distance from {@code gapKey}, and then bisects it. */
-  private byte @Nullable [] findReadableKey(byte[] gapKey) throws RocksDBException {
+  private byte @Nullable [] findReadableKey(byte[] gapKey) throws IOException, RocksDBException {
     int length = Math.max(MIN_SEARCH_KEY_BYTES, gapKey.length + Long.BYTES);
     BigInteger end = BigInteger.ONE.shiftLeft(length * Byte.SIZE);
     var low = new BigInteger(1, Arrays.copyOf(gapKey, length));
@@ -78,20 +79,20 @@ record SalvageReader(ReadQueue.Read read, byte @Nullable [] toKey) {
     return Arrays.copyOfRange(number.setBit(length * Byte.SIZE).toByteArray(), 1, length + 1);
   }
 
-  private boolean canReadFrom(byte[] key) throws RocksDBException {
+  private boolean canReadFrom(byte[] key) throws IOException, RocksDBException {
     KeyInterval interval = createInterval(key);
     try (var sources = new RowSources(read, interval)) {
       new PageReader(read, interval, sources, RowSources.Mode.POOLED).findNextRow();
       return true;
-    } catch (RocksDBException failure) {
+    } catch (RocksDBException | DamagedRunException failure) {
       requireDamage(failure);
       return false;
     }
   }
 
-  private static void requireDamage(RocksDBException failure) throws RocksDBException {
-    if (!StoreDirectory.isDamage(failure)) {
-      throw failure;
+  private static void requireDamage(Exception failure) throws RocksDBException {
+    if (failure instanceof RocksDBException cause && !StoreDirectory.isDamage(cause)) {
+      throw cause;
     }
   }
 }

@@ -13,7 +13,7 @@ final class SegmentSnapshot {
   private final long lastFlushNumber;
 
   /** Null until the flush {@code lastFlushNumber} has completed. */
-  private @Nullable Shared<FileView> view;
+  private @Nullable Shared<? extends SegmentView> view;
 
   private boolean released;
 
@@ -33,7 +33,7 @@ final class SegmentSnapshot {
 
   private void retainView() {
     if (!released) {
-      view = pipeline.getView();
+      view = pipeline.getView(segment.get().getId());
       view.retain();
     }
   }
@@ -44,7 +44,12 @@ final class SegmentSnapshot {
             .filter(buffer -> buffer.get().getFlushNumber() <= lastFlushNumber)
             .toList();
     return new ReadQueue.Read(
-        segment, view != null ? view : pipeline.getView(), buffers, query, onRead, onDamaged);
+        segment,
+        view != null ? view : pipeline.getView(segment.get().getId()),
+        buffers,
+        query,
+        onRead,
+        onDamaged);
   }
 
   void release() {

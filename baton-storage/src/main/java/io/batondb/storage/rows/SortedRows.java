@@ -175,11 +175,11 @@ final class SortedRows {
     return entryCount == 0;
   }
 
-  RowCursor openCursor(int tableId, KeyInterval interval) {
+  Cursor openCursor(int tableId, KeyInterval interval) {
     return new Cursor(tableId, interval);
   }
 
-  private final class Cursor implements RowCursor {
+  final class Cursor implements RowCursor {
     private final StoredRow row = new StoredRow();
     private final boolean reverse;
     private int start;

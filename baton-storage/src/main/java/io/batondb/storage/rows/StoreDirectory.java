@@ -65,10 +65,12 @@ record StoreDirectory(Path path) {
    * block again.
    */
   IOException translateFailure(RocksDBException failure) {
+    return isDamage(failure) ? recordCorruption(failure) : wrapFailure(failure);
+  }
+
+  /** Makes every later open fail, and returns the exception to report for {@code failure}. */
+  CorruptRowStoreException recordCorruption(Exception failure) {
     String reason = String.valueOf(failure.getMessage());
-    if (!isDamage(failure)) {
-      return wrapFailure(failure);
-    }
     var corruption = new CorruptRowStoreException(path, reason, failure);
     try {
       FileTrees.syncPath(Files.writeString(path.resolve(CORRUPTION_MARKER), reason));

@@ -95,14 +95,7 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
       }
     }
     iterator.status();
-    long minHeapBytes = stateBytes * MIN_HEAP_PER_STATE_BYTE;
-    if (minHeapBytes > heapBytes) {
-      // Some collectors report up to a ninth less than -Xmx.
-      throw new IOException(
-          "the producers' cursors in directory=%s take stateBytes=%d, which is too much for heapBytes=%d. Start the server with BATON_JAVA_OPTIONS=-Xmx%dm or more; its data is intact"
-              .formatted(
-                  directory, stateBytes, heapBytes, Math.ceilDiv(minHeapBytes * 9 / 8, 1 << 20)));
-    }
+    StateSegment.requireHeap(stateBytes, directory, heapBytes);
     return states;
   }
 

@@ -5,6 +5,7 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,76 @@ final class StoredRow {
                 earlier.valueOffset,
                 earlier.valueEnd)
             > 0;
+  }
+
+  /** Compares the version, the position and the kind. */
+  int compareValueHeader(StoredRow other) {
+    return Arrays.compareUnsigned(
+        valueData,
+        valueOffset,
+        valueOffset + RowFormat.VALUE_HEADER_BYTES,
+        other.valueData,
+        other.valueOffset,
+        other.valueOffset + RowFormat.VALUE_HEADER_BYTES);
+  }
+
+  /**
+   * Returns the number of leading bytes that this key shares with {@code lowerKey[0, length)}, or
+   * -1 unless it is above that.
+   */
+  int findMismatchAbove(byte[] lowerKey, int length) {
+    int index = Arrays.mismatch(keyData, keyOffset, keyEnd, lowerKey, 0, length);
+    boolean above =
+        index == length
+            || (index >= 0
+                && index < getKeyLength()
+                && Byte.compareUnsigned(keyData[keyOffset + index], lowerKey[index]) > 0);
+    return above ? index : -1;
+  }
+
+  long getHash() {
+    return RowFormat.getLong(keyData, keyOffset);
+  }
+
+  /** Returns the length of the ordered key. */
+  int getKeyLength() {
+    return keyEnd - keyOffset;
+  }
+
+  byte[] getValueData() {
+    return valueData;
+  }
+
+  int getValueOffset() {
+    return valueOffset;
+  }
+
+  /** Returns the length of the value, with its header. */
+  int getValueLength() {
+    return valueEnd - valueOffset;
+  }
+
+  void writeRowKey(ByteBuffer output) {
+    output.put(keyData, keyOffset + RowFormat.HASH_BYTES, getKeyLength() - RowFormat.HASH_BYTES);
+  }
+
+  /**
+   * Copies the ordered key to the start of {@code buffer} or of a larger array, and returns that.
+   */
+  byte[] copyOrderedKey(byte[] buffer) {
+    byte[] target = buffer.length < getKeyLength() ? new byte[getKeyLength()] : buffer;
+    System.arraycopy(keyData, keyOffset, target, 0, getKeyLength());
+    return target;
+  }
+
+  /** Returns a tombstone with this key, {@code version} and {@code position}. It shares the key. */
+  StoredRow createTombstone(long version, long position) {
+    byte[] value = new byte[RowFormat.VALUE_HEADER_BYTES];
+    RowFormat.putValueHeader(value, 0, version, position, RowFormat.KIND_TOMBSTONE);
+    var tombstone = new StoredRow();
+    tombstone.wrapKey(keyData, keyOffset, getKeyLength());
+    tombstone.wrapValue(value, 0, value.length);
+    return tombstone;
   }
 
   byte getKind() {
@@ -107,7 +178,7 @@ final class StoredRow {
             getKind() == RowFormat.KIND_TOMBSTONE, getVersion(), getExpiryMicros(retention.rule()));
   }
 
-  private long getVersion() {
+  long getVersion() {
     return RowFormat.getVersion(valueData, valueOffset);
   }
 

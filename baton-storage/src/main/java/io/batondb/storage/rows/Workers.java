@@ -81,6 +81,7 @@ final class Workers implements AutoCloseable {
           onFatal.accept(
               switch (failure) {
                 case RocksDBException cause -> directory.translateFailure(cause);
+                case CorruptRowStoreException cause -> cause;
                 case IOException cause -> directory.wrapFailure(cause);
                 default -> failure;
               });

@@ -327,8 +327,9 @@ final class BackgroundWorkTest {
     var durable = new AtomicBoolean();
     setFreeBytes(0);
     try (var workers = new Workers(ownerTasks::add, failure::set, new StoreDirectory(directory))) {
-      new FlushPipeline(files, workers, 1 << 20)
-          .checkpointMetadata(files.recoverMetadata(), () -> durable.set(true));
+      StoreMetadata metadata = files.recoverMetadata();
+      new FamilyEngine(files, workers, metadata, RowStoreSettings.forHeap(16 << 20))
+          .startFlush(List.of(), 0, metadata, () -> durable.set(true));
       assertThat(ownerTasks.poll(300, TimeUnit.MILLISECONDS)).isNull();
 
       freeBytes.set(1L << 40);

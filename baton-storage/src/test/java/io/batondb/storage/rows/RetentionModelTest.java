@@ -50,7 +50,7 @@ final class RetentionModelTest {
   @TempDir Path directory;
   private final List<RowModel> models =
       Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
-  private final List<Consumer<RocksRowStore>> uncheckpointedOperations = new ArrayList<>();
+  private final List<Consumer<LocalRowStore>> uncheckpointedOperations = new ArrayList<>();
   private final Deque<OpenSnapshot> snapshots = new ArrayDeque<>();
   private SplittableRandom random;
   private StoreDriver driver;
@@ -143,7 +143,7 @@ final class RetentionModelTest {
     applyOperation(store -> store.write(keyspace, List.of(batch)));
   }
 
-  private void applyOperation(Consumer<RocksRowStore> operation) {
+  private void applyOperation(Consumer<LocalRowStore> operation) {
     driver.runUntil(() -> !driver.getStore().isOverloaded());
     uncheckpointedOperations.add(operation);
     operation.accept(driver.getStore());
@@ -205,7 +205,7 @@ final class RetentionModelTest {
     driver.close();
     snapshots.clear();
     driver = new StoreDriver(directory, BUFFER_BYTES);
-    for (Consumer<RocksRowStore> operation : uncheckpointedOperations) {
+    for (Consumer<LocalRowStore> operation : uncheckpointedOperations) {
       operation.accept(driver.getStore());
     }
   }

@@ -37,7 +37,7 @@ final class RowStoreModelTest {
 
   private final Map<Integer, RowModel> models = new HashMap<>();
   private final Map<RowStore.Snapshot, RowModel> snapshots = new LinkedHashMap<>();
-  private final List<Consumer<RocksRowStore>> uncheckpointedOperations = new ArrayList<>();
+  private final List<Consumer<LocalRowStore>> uncheckpointedOperations = new ArrayList<>();
   private final Map<Integer, byte[]> checkpointedStates = new HashMap<>();
   private SplittableRandom random;
   private StoreDriver driver;
@@ -102,7 +102,7 @@ final class RowStoreModelTest {
     }
   }
 
-  private void applyOperation(Consumer<RocksRowStore> operation) {
+  private void applyOperation(Consumer<LocalRowStore> operation) {
     driver.runUntil(() -> !driver.getStore().isOverloaded());
     uncheckpointedOperations.add(operation);
     operation.accept(driver.getStore());

@@ -19,7 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Runs a {@link RocksRowStore} with the test's thread as its owner. Callbacks run only when the
+ * Runs a {@link LocalRowStore} with the test's thread as its owner. Callbacks run only when the
  * test allows it.
  */
 final class StoreDriver implements AutoCloseable {
@@ -31,17 +31,23 @@ final class StoreDriver implements AutoCloseable {
   private final ThreadLocal<Consumer<Runnable>> taskSink =
       ThreadLocal.withInitial(() -> ownerTasks::add);
 
-  private final RocksRowStore store;
+  private final LocalRowStore store;
 
   StoreDriver(Path directory, long bufferBytes) throws IOException {
     this(directory, new RowStoreSettings(bufferBytes, 8 << 20, 2, 2));
   }
 
   StoreDriver(Path directory, RowStoreSettings settings) throws IOException {
+    this(directory, settings, Boolean.getBoolean("runs") ? RunEngine::open : FamilyEngine::open);
+  }
+
+  StoreDriver(Path directory, RowStoreSettings settings, FileEngine.Opener opener)
+      throws IOException {
     store =
-        RocksRowStore.open(
+        LocalRowStore.open(
             directory,
             settings,
+            opener,
             task -> taskSink.get().accept(task),
             failure ->
                 ownerTasks.add(() -> {
@@ -71,7 +77,7 @@ final class StoreDriver implements AutoCloseable {
     throw new AssertionError("a read has found damaged rows");
   }
 
-  RocksRowStore getStore() {
+  LocalRowStore getStore() {
     return store;
   }
 

@@ -5,7 +5,7 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.Table;
-import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.storage.rows.LocalRowStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ public final class RowStoreEdits {
     var committed = new CompletableFuture<Boolean>();
     try (ExecutorService owner = Executors.newSingleThreadExecutor();
         var store =
-            RocksRowStore.open(
+            LocalRowStore.open(
                 dataDirectory.resolve("rows"), owner, committed::completeExceptionally)) {
       owner
           .submit(() -> {

@@ -27,13 +27,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class RocksRowStoreTest {
+final class LocalRowStoreTest {
   private static final int BUFFER_BYTES = 1 << 20;
 
   @TempDir Path directory;
 
   private StoreDriver driver;
-  private RocksRowStore store;
+  private LocalRowStore store;
 
   @BeforeEach
   void openStore() throws IOException {

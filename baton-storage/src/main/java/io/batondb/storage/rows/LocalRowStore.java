@@ -22,15 +22,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 
 /**
- * A {@link RowStore} that buffers rows on the heap, and flushes them into RocksDB as sorted files.
+ * A {@link RowStore} that buffers rows on the heap, and flushes them into sorted files.
  *
- * <p>The owner thread copies rows into the buffers, and never calls RocksDB. The keys of
+ * <p>The owner thread copies rows into the buffers, and never touches a file. The keys of
  * checkpointed states are independent of keyspaces.
  */
-public final class RocksRowStore implements RowStore, AutoCloseable {
+public final class LocalRowStore implements RowStore, AutoCloseable {
   private static final int LOOKUP_BATCH_SIZE = 32;
   private static final RowPage EMPTY_PAGE = new RowPage(RowBlock.EMPTY, null);
 
@@ -39,7 +38,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
    */
   private static final int MAX_TRACKED_KEY_BYTES = 20 << 10;
 
-  private final RowFiles files;
+  private final FileEngine engine;
   private final Workers workers;
   private final StoreMetadata recovered;
   private final FlushPipeline pipeline;
@@ -51,18 +50,16 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   private boolean checkpointInProgress;
   private long checkpointCount;
 
-  private RocksRowStore(
-      RowFiles files, Workers workers, StoreMetadata recovered, RowStoreSettings settings) {
-    this.files = files;
+  private LocalRowStore(FileEngine engine, Workers workers, RowStoreSettings settings) {
+    this.engine = engine;
     this.workers = workers;
-    this.recovered = recovered;
-    files.setFullDiskRetryEnabled(true);
-    pipeline = new FlushPipeline(files, workers, settings.bufferBytes());
+    recovered = engine.getRecoveredMetadata();
+    pipeline = new FlushPipeline(engine, workers, settings.bufferBytes());
     catalog = new SegmentCatalog(recovered, pipeline::deleteSegment);
     lookups =
         new ReadQueue(
             workers,
-            files.getDamagedSegments(),
+            engine.getDamagedSegments(),
             new ReaderPool.Adaptive(
                 workers.createPool("rows-lookup", settings.readerThreadCount()),
                 workers.createPool("rows-lookup-disk", settings.getDiskReaderThreadCount()),
@@ -71,7 +68,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     scans =
         new ReadQueue(
             workers,
-            files.getDamagedSegments(),
+            engine.getDamagedSegments(),
             new ReaderPool.Fixed(
                 workers.createPool("rows-scan", Math.ceilDiv(settings.readerThreadCount(), 2))),
             1);
@@ -79,13 +76,12 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
         new LookupPlanner(
             lookups,
             scans,
-            pipeline::getView,
+            engine::getView,
             Math.ceilDiv(settings.bufferBytes(), MAX_TRACKED_KEY_BYTES));
-    FileScrubber.start(files, workers, settings.scrubInterval());
   }
 
   /** Opens the store with the settings for this process's maximum heap size. */
-  public static RocksRowStore open(Path directory, Executor owner, Consumer<Throwable> onFatal)
+  public static LocalRowStore open(Path directory, Executor owner, Consumer<Throwable> onFatal)
       throws IOException {
     return open(
         directory, RowStoreSettings.forHeap(Runtime.getRuntime().maxMemory()), owner, onFatal);
@@ -101,52 +97,24 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
    * @throws CorruptRowStoreException if the metadata is damaged or missing, or an earlier run has
    *     found that
    */
-  public static RocksRowStore open(
+  public static LocalRowStore open(
       Path directory, RowStoreSettings settings, Executor owner, Consumer<Throwable> onFatal)
+      throws IOException {
+    return open(directory, settings, FamilyEngine::open, owner, onFatal);
+  }
+
+  static LocalRowStore open(
+      Path directory,
+      RowStoreSettings settings,
+      FileEngine.Opener opener,
+      Executor owner,
+      Consumer<Throwable> onFatal)
       throws IOException {
     var storeDirectory = new StoreDirectory(directory);
     storeDirectory.prepareForOpen();
-    RocksLibrary.loadLibrary();
-    RowFiles files = null;
-    RocksRowStore store = null;
-    try {
-      files = openFiles(storeDirectory, settings);
-      if (IngestionRecovery.restoreFiles(storeDirectory, files)) {
-        // A compaction may already have failed on a file that was missing.
-        files.close();
-        files = null;
-        files = new RowFiles(storeDirectory, settings);
-      }
-      storeDirectory.deleteStagingFiles();
-      StoreMetadata recovered = files.recoverMetadata();
-      List<Long> orphanIds = files.findOrphanSegments(recovered);
-      store =
-          new RocksRowStore(
-              files, new Workers(owner, onFatal, storeDirectory), recovered, settings);
-      if (!orphanIds.isEmpty()) {
-        store.pipeline.deleteSegments(orphanIds);
-      }
-      return store;
-    } catch (RocksDBException failure) {
-      throw storeDirectory.translateFailure(failure);
-    } finally {
-      if (store == null && files != null) {
-        files.close();
-      }
-    }
-  }
-
-  private static RowFiles openFiles(StoreDirectory directory, RowStoreSettings settings)
-      throws IOException, RocksDBException {
-    try {
-      return new RowFiles(directory, settings);
-    } catch (RocksDBException failure) {
-      if (StoreDirectory.isDamage(failure)
-          && TornManifest.truncateTornAppend(directory, settings)) {
-        return new RowFiles(directory, settings);
-      }
-      throw failure;
-    }
+    var workers = new Workers(owner, onFatal, storeDirectory);
+    return new LocalRowStore(
+        opener.openEngine(storeDirectory, settings, workers), workers, settings);
   }
 
   @Override
@@ -212,7 +180,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   public void setRetention(int keyspace, int tableId, Retention retention) {
     Segment segment = catalog.setRetention(keyspace, tableId, retention);
     if (segment != null) {
-      pipeline.updateRetention(segment);
+      engine.setRetention(segment.getId(), retention);
     }
   }
 
@@ -226,13 +194,18 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     } else {
       submitRead(
           new ReadQueue.Read(
-              segment, pipeline.getView(), segment.get().getBuffers(), query, onRead, onDamaged));
+              segment,
+              engine.getView(segment.get().getId()),
+              segment.get().getBuffers(),
+              query,
+              onRead,
+              onDamaged));
     }
   }
 
   @Override
   public boolean isDamaged(int keyspace) {
-    DamagedSegments damaged = files.getDamagedSegments();
+    DamagedSegments damaged = engine.getDamagedSegments();
     return !damaged.isEmpty()
         && catalog.getSegments(keyspace).values().stream()
             .anyMatch(segment -> damaged.contains(segment.get().getId()));
@@ -250,7 +223,12 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
             salvage.tableId(), RowRange.ALL, Limits.MAX_PAGE_ROWS, false, salvage.retention());
     scans.submitSalvage(
         new ReadQueue.Read(
-            segment, pipeline.getView(), segment.get().getBuffers(), query, _ -> {}, () -> {}),
+            segment,
+            engine.getView(segment.get().getId()),
+            segment.get().getBuffers(),
+            query,
+            _ -> {},
+            () -> {}),
         salvage,
         onRead);
   }
@@ -306,7 +284,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
 
   @Override
   public long getFreeDiskBytes() {
-    return pipeline.getFreeDiskBytes();
+    return engine.getFreeDiskBytes();
   }
 
   @Override
@@ -316,7 +294,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
         catalog.getSegmentCount(),
         planner.getTrackedKeyCount(),
         checkpointCount,
-        pipeline.getDiskMetrics());
+        engine.getDiskMetrics());
   }
 
   /**
@@ -326,12 +304,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
-      workers.stop();
-      files.getManualCompactions().cancelFullCompaction();
-      workers.stop();
-      files.setFullDiskRetryEnabled(false);
-      workers.close();
-      files.close();
+      engine.close();
     }
   }
 

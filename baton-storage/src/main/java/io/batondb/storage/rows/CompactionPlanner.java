@@ -1,0 +1,167 @@
+package io.batondb.storage.rows;
+
+import io.batondb.storage.rows.FrameCodec.Compression;
+import io.batondb.storage.rows.MergePolicy.Merge;
+import io.batondb.storage.rows.RunCatalog.Edit;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds the runs to drop, and groups merges into jobs. Its caller holds the catalog's monitor. */
+final class CompactionPlanner {
+  /** The runs of a file are moved once less than this share of it is listed. */
+  private static final double MIN_LIVE_SHARE = 0.7;
+
+  /** A merge of at least the inverse of this, in write buffers, gets a file of its own. */
+  private static final int DEDICATED_FILES_PER_BUFFER = 4;
+
+  private final RunCatalog catalog;
+  private final MergePolicy policy;
+  private final long bufferBytes;
+
+  /** Merges that write one file, with one sync and one manifest. */
+  final class Job {
+    final List<CompactionTask> tasks = new ArrayList<>();
+    private final long maxOutputBytes;
+    private final boolean mayBeLong;
+    private long rawBytes;
+    private long outputBytes;
+    private boolean full;
+
+    private Job(long maxOutputBytes, boolean mayBeLong) {
+      this.maxOutputBytes = maxOutputBytes;
+      this.mayBeLong = mayBeLong;
+    }
+
+    /** Returns an estimate of the size of the file. */
+    long getOutputBytes() {
+      return outputBytes;
+    }
+
+    boolean isLong() {
+      return tasks.size() == 1 && rawBytes >= bufferBytes;
+    }
+
+    /** Returns false if {@code merge} must wait for another job. */
+    private boolean addMerge(SegmentRuns segment, Merge merge) {
+      long mergedBytes = SegmentRuns.sumRawBytes(merge.inputs());
+      double keptShare =
+          merge.collectsGarbage() ? 1 - segment.getGarbageShare(merge.inputs().getFirst()) : 1;
+      long writtenBytes = (long) (keptShare * SegmentRuns.sumSizeBytes(merge.inputs()));
+      boolean dedicated =
+          segment.id == StateSegment.ID || mergedBytes >= bufferBytes / DEDICATED_FILES_PER_BUFFER;
+      if (full
+          || (dedicated && !tasks.isEmpty())
+          || (mergedBytes >= bufferBytes && !mayBeLong)
+          || outputBytes + writtenBytes > maxOutputBytes) {
+        return false;
+      }
+      merge.inputs().forEach(run -> run.compacting = true);
+      tasks.add(
+          new CompactionTask(
+              segment,
+              catalog.openView(segment),
+              merge.inputs(),
+              segment.retention,
+              merge.collectsGarbage(),
+              merge.compression()));
+      rawBytes += mergedBytes;
+      outputBytes += writtenBytes;
+      full = dedicated || rawBytes >= bufferBytes;
+      return true;
+    }
+  }
+
+  CompactionPlanner(RunCatalog catalog, long bufferBytes) {
+    this.catalog = catalog;
+    this.bufferBytes = bufferBytes;
+    policy = new MergePolicy(bufferBytes);
+  }
+
+  /** Returns the edits that drop expired windows, and the removals that all runs have applied. */
+  List<Edit> findObsoleteRuns() {
+    List<Edit> edits = new ArrayList<>();
+    for (SegmentRuns segment : catalog.getUnplannedSegments()) {
+      List<Run> obsoleteRuns =
+          segment.runs.stream().filter(run -> !run.compacting && isObsolete(segment, run)).toList();
+      if (!obsoleteRuns.isEmpty()) {
+        edits.add(new Edit(segment, obsoleteRuns, List.of()));
+      }
+    }
+    return edits;
+  }
+
+  private static boolean isObsolete(SegmentRuns segment, Run run) {
+    RunDescriptor.Label label = run.getLabel();
+    return label.removals()
+        ? segment.runs.stream()
+            .noneMatch(other ->
+                !other.getLabel().removals() && other.getLabel().sequence() < label.sequence())
+        : segment.retention.isForgotten(label.windowEndMicros());
+  }
+
+  /**
+   * Returns a job, which has no task if nothing is due or fits into {@code maxOutputBytes}.
+   *
+   * @param mayBeLong whether it may merge more than a write buffer at once
+   */
+  Job planJob(long maxOutputBytes, boolean mayBeLong) {
+    var job = new Job(maxOutputBytes, mayBeLong);
+    for (Iterator<SegmentRuns> segments = catalog.getUnplannedSegments().iterator();
+        segments.hasNext() && !job.full; ) {
+      if (planSegment(job, segments.next())) {
+        segments.remove();
+      }
+    }
+    if (job.tasks.isEmpty()) {
+      planEvacuations(job);
+    }
+    return job;
+  }
+
+  /** Returns whether nothing is left to do for {@code segment}. */
+  private boolean planSegment(Job job, SegmentRuns segment) {
+    boolean planned = true;
+    for (List<Run> window : SegmentRuns.groupRuns(segment.runs)) {
+      if (window.stream().anyMatch(run -> !run.compacting && isObsolete(segment, run))) {
+        planned = false;
+        continue;
+      }
+      if (segment.getGarbageShare(window.getFirst()) > MergePolicy.MAX_GARBAGE_SHARE
+          && window.size() <= MergePolicy.MAX_MERGE_WIDTH
+          && window.stream().noneMatch(run -> run.compacting)) {
+        planned &= job.addMerge(segment, new Merge(window, true, Compression.ZSTD));
+      }
+      Merge merge = policy.findMerge(window, segment.retention);
+      planned &= merge == null || job.addMerge(segment, merge);
+    }
+    return planned;
+  }
+
+  /** Moves the runs that would keep a mostly replaced file on the disk. */
+  private void planEvacuations(Job job) {
+    Set<RunFile> sparseFiles =
+        catalog.getFiles().listOpenFiles().stream()
+            .filter(file -> file.liveBytes > 0 && file.liveBytes < MIN_LIVE_SHARE * file.sizeBytes)
+            .collect(Collectors.toSet());
+    if (sparseFiles.isEmpty()) {
+      return;
+    }
+    for (SegmentRuns segment : catalog.getSegments()) {
+      for (Run run : segment.runs) {
+        if (!job.full
+            && !run.compacting
+            && sparseFiles.contains(run.getFile())
+            && !isObsolete(segment, run)) {
+          List<Run> window =
+              segment.runs.stream()
+                  .filter(other -> SegmentRuns.getGroupKey(other) == SegmentRuns.getGroupKey(run))
+                  .toList();
+          job.addMerge(segment, policy.createEvacuation(run, window, segment.retention));
+        }
+      }
+    }
+  }
+}

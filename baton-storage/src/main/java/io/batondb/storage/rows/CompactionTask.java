@@ -1,0 +1,68 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.Retention;
+import io.batondb.storage.rows.FrameCodec.Compression;
+import io.batondb.storage.rows.RunDescriptor.Label;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * The merge of some runs of one window.
+ *
+ * @param view the segment's runs when {@code retention} was read. The task holds their references.
+ * @param collectsGarbage see {@link CompactionCursor#CompactionCursor}
+ */
+record CompactionTask(
+    SegmentRuns segment,
+    RunView view,
+    List<Run> inputs,
+    Retention retention,
+    boolean collectsGarbage,
+    Compression compression) {
+  /** The segment has been deleted, or the store is closing. */
+  static final class CancelledException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CancelledException(long segmentId) {
+      super("the compaction of segmentId=" + segmentId + " is cancelled");
+    }
+  }
+
+  /** Returns the runs that replace the inputs. */
+  List<Run> writeRuns(RunWriter writer, BooleanSupplier isStopped) throws IOException {
+    Label first = inputs.getFirst().getLabel();
+    var label =
+        new Label(
+            findMax(first.removals() ? inputs : view.runs(), run -> run.getLabel().sequence()),
+            first.windowEndMicros(),
+            first.removals(),
+            findMax(inputs, run -> run.getLabel().flushTimeMicros()));
+    long nowMicros =
+        Math.max(retention.timeMicros(), findMax(inputs, run -> run.getDescriptor().maxVersion()));
+    return new WindowWriter(writer, compression, retention, nowMicros)
+        .writeRuns(() -> openRows(isStopped), label);
+  }
+
+  private static long findMax(List<Run> runs, ToLongFunction<Run> getValue) {
+    return runs.stream().mapToLong(getValue).max().orElseThrow();
+  }
+
+  private WindowWriter.RowSource openRows(BooleanSupplier isStopped) {
+    var cursor =
+        new CompactionCursor(view.runs(), inputs, collectsGarbage, retention, KeyInterval.ALL);
+    return () -> {
+      while (cursor.advanceKey()) {
+        if (segment.deleted || isStopped.getAsBoolean()) {
+          throw new CancelledException(segment.id);
+        }
+        StoredRow row = cursor.findOutputRow();
+        if (row != null) {
+          return row;
+        }
+      }
+      return null;
+    };
+  }
+}

@@ -1,0 +1,18 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.Retention;
+import io.batondb.protocol.schema.ExpiryRule;
+import org.jspecify.annotations.Nullable;
+
+/** The buffered mutations of one segment, and its retention when they were sealed. */
+record FlushInput(long segmentId, int tableId, WriteBuffer buffer, Retention retention) {
+  /** Returns the rule by which the rows go to windows, or null if they are permanent. */
+  @Nullable ExpiryRule findWindowRule() {
+    ExpiryRule rule = retention.rule();
+    return rule != null && rule.isMonotonic() ? rule : null;
+  }
+
+  SortedRows.Cursor openCursor() {
+    return buffer.sortAllRows().openCursor(tableId, KeyInterval.ALL);
+  }
+}

@@ -1,0 +1,149 @@
+package io.batondb.storage.rows;
+
+import io.batondb.storage.files.FullDiskRetry;
+import io.batondb.storage.rows.StoreMetadata.SegmentEntry;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * The file that lists the checkpointed segments and their runs. Each change replaces it whole, by a
+ * rename, so it is never torn, and any damage to it is certain.
+ *
+ * @param openCount how often the store has been opened; the upper half of new segment ids
+ * @param runsBySegment includes the runs of {@link StateSegment#ID}
+ */
+record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>> runsBySegment) {
+  static final String FILE_NAME = "manifest";
+  static final int FORMAT_VERSION = 3;
+
+  private static final String TEMPORARY_NAME = FILE_NAME + ".tmp";
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Reads the manifest, and opens each run's file. Each run holds a reference to it. */
+  static Manifest readFile(RunFiles files, Path path) throws IOException {
+    var input =
+        new DataInputStream(
+            new ByteArrayInputStream(readVerifiedBytes(files.getDirectory(), path)));
+    int formatVersion = input.readInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "the row store in directory=%s has formatVersion=%d, expected %d; run the release that wrote it"
+              .formatted(path, formatVersion, FORMAT_VERSION));
+    }
+    var manifest = new Manifest(input.readInt(), new ArrayList<>(), new HashMap<>());
+    manifest.runsBySegment.put(StateSegment.ID, readRuns(input, files));
+    for (int count = input.readInt(); count > 0; count--) {
+      var entry = new SegmentEntry(input.readInt(), input.readInt(), input.readLong());
+      manifest.segments.add(entry);
+      manifest.runsBySegment.put(entry.segmentId(), readRuns(input, files));
+    }
+    return manifest;
+  }
+
+  private static byte[] readVerifiedBytes(RunDirectory directory, Path path) throws IOException {
+    try (RunDirectory.OpenFile file = directory.openFile(FILE_NAME)) {
+      byte[] data = new byte[Math.toIntExact(file.getSize())];
+      file.read(ByteBuffer.wrap(data), 0);
+      int checkedBytes = Math.max(0, data.length - Integer.BYTES);
+      var checksum = new CRC32C();
+      checksum.update(data, 0, checkedBytes);
+      if (checkedBytes == 0 || (int) checksum.getValue() != RowFormat.getInt(data, checkedBytes)) {
+        throw new CorruptRowStoreException(
+            path, "the checksum of file=" + FILE_NAME + " does not match", null);
+      }
+      return data;
+    }
+  }
+
+  private static List<Run> readRuns(DataInputStream input, RunFiles files) throws IOException {
+    List<Run> runs = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      runs.add(
+          new Run(
+              RunDescriptor.readFrom(input), files.openFile(input.readLong()), input.readLong()));
+    }
+    return List.copyOf(runs);
+  }
+
+  /** Replaces the manifest durably. The bytes of all runs must be durable already. */
+  static void writeFile(
+      RunDirectory directory,
+      FullDiskRetry retry,
+      int openCount,
+      List<SegmentEntry> segments,
+      LongFunction<List<Run>> getRuns)
+      throws IOException {
+    try (RunDirectory.OpenFile file =
+        retry.runOperation(TEMPORARY_NAME, () -> directory.createFile(TEMPORARY_NAME))) {
+      var checksum = new CRC32C();
+      var output =
+          new DataOutputStream(
+              new BufferedOutputStream(
+                  new CheckedOutputStream(new FileOutput(file, retry), checksum), BUFFER_BYTES));
+      output.writeInt(FORMAT_VERSION);
+      output.writeInt(openCount);
+      writeRuns(output, getRuns.apply(StateSegment.ID));
+      output.writeInt(segments.size());
+      for (SegmentEntry entry : segments) {
+        output.writeInt(entry.keyspace());
+        output.writeInt(entry.tableId());
+        output.writeLong(entry.segmentId());
+        writeRuns(output, getRuns.apply(entry.segmentId()));
+      }
+      output.flush();
+      output.writeInt((int) checksum.getValue());
+      output.flush();
+      file.sync();
+    }
+    // The names of new run files must be durable before the manifest that lists them.
+    directory.sync();
+    directory.renameFile(TEMPORARY_NAME, FILE_NAME);
+    directory.sync();
+  }
+
+  private static void writeRuns(DataOutputStream output, List<Run> runs) throws IOException {
+    output.writeInt(runs.size());
+    for (Run run : runs) {
+      run.getDescriptor().writeTo(output);
+      output.writeLong(run.getFile().getNumber());
+      output.writeLong(run.getFileOffset());
+    }
+  }
+
+  private static final class FileOutput extends OutputStream {
+    private final RunDirectory.OpenFile file;
+    private final FullDiskRetry retry;
+    private long writtenBytes;
+
+    FileOutput(RunDirectory.OpenFile file, FullDiskRetry retry) {
+      this.file = file;
+      this.retry = retry;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] data, int offset, int length) throws IOException {
+      ByteBuffer source = ByteBuffer.wrap(data, offset, length);
+      while (source.hasRemaining()) {
+        writtenBytes += retry.runOperation(TEMPORARY_NAME, () -> file.write(source, writtenBytes));
+      }
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.batondb.storage.rows;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, sorted sequence of one segment's rows, with one mutation per key. Its offsets are
+ * relative to its start, so its bytes can be copied to any file of any server. Thread-safe.
+ */
+final class Run {
+  private final RunDescriptor descriptor;
+  private final RunFile file;
+  private final long fileOffset;
+
+  /** Loaded by the first read, so that the time to start does not depend on the data. */
+  private volatile @Nullable PageTable pageTable;
+
+  /** Whether a compaction will replace it. It is guarded by the {@link RunCatalog}. */
+  boolean compacting;
+
+  Run(RunDescriptor descriptor, RunFile file, long fileOffset) {
+    this.descriptor = descriptor;
+    this.file = file;
+    this.fileOffset = fileOffset;
+  }
+
+  RunDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  RunDescriptor.Label getLabel() {
+    return descriptor.label();
+  }
+
+  RunFile getFile() {
+    return file;
+  }
+
+  long getFileOffset() {
+    return fileOffset;
+  }
+
+  long getSizeBytes() {
+    return descriptor.sizeBytes();
+  }
+
+  long getRawBytes() {
+    return descriptor.rawBytes();
+  }
+
+  /** Reads {@code length} bytes at {@code offset} of the run into the start of {@code target}. */
+  void readBytes(long offset, byte[] target, int length) throws IOException {
+    file.readBytes(fileOffset + offset, target, length);
+  }
+
+  DamagedRunException createDamageException(long offset, String reason) {
+    return new DamagedRunException(file.getName(), fileOffset + offset, reason, null);
+  }
+
+  /** Verifies the frame from {@code frameOffset} of the run, which is in {@code data}. */
+  void verifyFrame(byte[] data, int dataOffset, int frameBytes, long frameOffset)
+      throws DamagedRunException {
+    if (!isIntact(data, dataOffset, frameBytes, frameOffset)) {
+      throw createDamageException(
+          frameOffset, "the checksum of frameBytes=" + frameBytes + " does not match");
+    }
+  }
+
+  private boolean isIntact(byte[] data, int dataOffset, int frameBytes, long frameOffset) {
+    return FrameCodec.isIntact(
+        data, dataOffset, frameBytes, FrameCodec.computeSalt(descriptor.id(), frameOffset));
+  }
+
+  /** Returns the content of a frame, after {@code headerBytes} zeros. */
+  byte[] readFrame(long frameOffset, int frameBytes, int headerBytes) throws IOException {
+    byte[] frame = new byte[frameBytes];
+    readBytes(frameOffset, frame, frameBytes);
+    verifyFrame(frame, 0, frameBytes, frameOffset);
+    byte[] content = new byte[headerBytes + FrameCodec.getContentBytes(frame, 0, frameBytes)];
+    FrameCodec.decodeFrame(frame, 0, frameBytes, content, headerBytes);
+    return content;
+  }
+
+  PageTable getPageTable() throws IOException {
+    PageTable table = pageTable;
+    return table != null ? table : loadPageTable();
+  }
+
+  private synchronized PageTable loadPageTable() throws IOException {
+    PageTable table = pageTable;
+    if (table == null) {
+      int frameBytes = descriptor.pageTableBytes();
+      table = new PageTable(readFrame(getSizeBytes() - frameBytes, frameBytes, 0));
+      pageTable = table;
+    }
+    return table;
+  }
+
+  /**
+   * Returns false only if the run has no key in {@code interval}, which is of one partition key.
+   */
+  boolean mayContain(KeyInterval interval, IndexCache cache) throws IOException {
+    PageTable table = getPageTable();
+    int page = table.findPage(interval.lower());
+    if (table.startsAtOrBefore(page + 1, interval.getUpper())) {
+      return true;
+    }
+    int lineCount = table.getFilterLineCount(page);
+    long hash = interval.getHash();
+    return switch (cache.probeFilter(
+        table.getHandles().get(page), lineCount, hash, descriptor.id())) {
+      case ABSENT -> false;
+      case POSSIBLE -> true;
+      case EVICTED ->
+          IndexPage.mayContain(
+              MemorySegment.ofArray(cachePage(page, cache)), 0, lineCount, hash, descriptor.id());
+    };
+  }
+
+  /** Points {@code target} at {@code page}. Without a {@code cache}, it reads the file. */
+  void loadPage(int page, IndexPage target, @Nullable IndexCache cache) throws IOException {
+    PageTable table = getPageTable();
+    int lineCount = table.getFilterLineCount(page);
+    int pageBytes = table.getPageBytes(page);
+    if (cache == null
+        || !cache.copyPage(
+            table.getHandles().get(page),
+            target.getData(),
+            lineCount * IndexPage.FILTER_LINE_BYTES,
+            pageBytes)) {
+      byte[] content = cache == null ? readPage(table, page) : cachePage(page, cache);
+      System.arraycopy(content, 0, target.getData(), 0, pageBytes);
+    }
+    target.wrapEntries(lineCount, pageBytes);
+  }
+
+  private byte[] readPage(PageTable table, int page) throws IOException {
+    return readFrame(
+        table.getFrameOffset(page), table.getPageBytes(page) + FrameCodec.TRAILER_BYTES, 0);
+  }
+
+  /** Returns the content of {@code page}. While the cache has room, its whole group is cached. */
+  private byte[] cachePage(int page, IndexCache cache) throws IOException {
+    PageTable table = getPageTable();
+    boolean wholeGroup = cache.hasFreeSlot();
+    int firstPage = wholeGroup ? page - page % PageTable.GROUP_PAGE_COUNT : page;
+    int lastPage =
+        wholeGroup
+            ? Math.min(firstPage + PageTable.GROUP_PAGE_COUNT, table.getPageCount()) - 1
+            : page;
+    long startOffset = table.getFrameOffset(firstPage);
+    byte[] frames =
+        new byte
+            [(int) (table.getFrameOffset(lastPage) - startOffset)
+                + table.getPageBytes(lastPage)
+                + FrameCodec.TRAILER_BYTES];
+    readBytes(startOffset, frames, frames.length);
+    byte[] content = new byte[table.getPageBytes(page)];
+    for (int index = firstPage; index <= lastPage; index++) {
+      long frameOffset = table.getFrameOffset(index);
+      int dataOffset = (int) (frameOffset - startOffset);
+      int frameBytes = table.getPageBytes(index) + FrameCodec.TRAILER_BYTES;
+      if (index == page) {
+        verifyFrame(frames, dataOffset, frameBytes, frameOffset);
+        System.arraycopy(frames, dataOffset, content, 0, content.length);
+      }
+      if (!cache.contains(table.getHandles().get(index))
+          && isIntact(frames, dataOffset, frameBytes, frameOffset)) {
+        cache.removePage(
+            table
+                .getHandles()
+                .getAndSet(index, cache.insertPage(frames, dataOffset, table.getPageBytes(index))));
+      }
+    }
+    return content;
+  }
+
+  /** Frees the cached pages of a run that has been replaced. */
+  void evictPages(IndexCache cache) {
+    PageTable table = pageTable;
+    for (int page = 0; table != null && page < table.getPageCount(); page++) {
+      cache.removePage(table.getHandles().get(page));
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.RowKeys;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** One decoded block of a run, and one of its rows. It is reused for block after block. */
+final class RunBlock {
+  private static final int MAX_READ_BYTES = 64 << 10;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final Run run;
+  private final StoredRow row = new StoredRow();
+
+  /** The bytes of the run from {@code readOffset} on. */
+  private byte[] readBuffer = EMPTY;
+
+  private long readOffset;
+  private int readBytes;
+  private byte[] content = EMPTY;
+  private long frameOffset = -1;
+  private int[] rowOffsets = new int[32];
+  private int rowCount;
+  private byte[] orderedKey = new byte[64];
+
+  /** Where {@code content} locates the row's payload, or -1 if {@code row} has it. */
+  private int payloadLocationOffset;
+
+  RunBlock(Run run) {
+    this.run = run;
+  }
+
+  /** Decodes the current block of {@code page}. */
+  void loadBlock(IndexPage page) throws IOException {
+    long offset = page.getBlockOffset();
+    int frameBytes = page.getBlockBytes();
+    if (offset == frameOffset) {
+      return;
+    }
+    frameOffset = -1;
+    if (offset < readOffset || offset + frameBytes > readOffset + readBytes) {
+      readAhead(offset, frameBytes);
+    }
+    int dataOffset = (int) (offset - readOffset);
+    run.verifyFrame(readBuffer, dataOffset, frameBytes, offset);
+    int contentBytes = FrameCodec.getContentBytes(readBuffer, dataOffset, frameBytes);
+    if (content.length < contentBytes) {
+      content = new byte[contentBytes];
+    }
+    FrameCodec.decodeFrame(readBuffer, dataOffset, frameBytes, content, 0);
+    indexRows(contentBytes);
+    frameOffset = offset;
+  }
+
+  /** The size of the reads doubles while they are sequential. */
+  private void readAhead(long offset, int frameBytes) throws IOException {
+    boolean sequential = offset >= readOffset && offset <= readOffset + readBytes;
+    int aheadBytes =
+        sequential
+            ? (int) Math.min(Math.min(2 * readBytes, MAX_READ_BYTES), run.getSizeBytes() - offset)
+            : 0;
+    int length = Math.max(frameBytes, aheadBytes);
+    if (readBuffer.length < length) {
+      readBuffer = new byte[length];
+    }
+    readBytes = 0;
+    run.readBytes(offset, readBuffer, length);
+    readOffset = offset;
+    readBytes = length;
+  }
+
+  private void indexRows(int contentBytes) {
+    rowCount = 0;
+    for (int offset = 0; offset < contentBytes; ) {
+      if (rowCount == rowOffsets.length) {
+        rowOffsets = Arrays.copyOf(rowOffsets, 2 * rowCount);
+      }
+      rowOffsets[rowCount++] = offset;
+      int lengths = RowFormat.getInt(content, offset);
+      offset +=
+          RunWriter.ROW_HEADER_BYTES
+              + (lengths >>> Short.SIZE)
+              + (isExternal(lengths) ? RunWriter.EXTERNAL_VALUE_BYTES : lengths & 0xffff);
+    }
+  }
+
+  private static boolean isExternal(int lengths) {
+    return (lengths & 0xffff) == RunWriter.EXTERNAL_VALUE;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the row of {@link #selectRow}, whose value is complete after {@link #loadPayload}. */
+  StoredRow getRow() {
+    return row;
+  }
+
+  StoredRow selectRow(int index) {
+    int lengths = RowFormat.getInt(content, rowOffsets[index]);
+    int keyOffset = rowOffsets[index] + RunWriter.ROW_HEADER_BYTES;
+    int keyLength = lengths >>> Short.SIZE;
+    if (orderedKey.length < RowFormat.HASH_BYTES + keyLength) {
+      orderedKey = new byte[RowFormat.HASH_BYTES + keyLength];
+    }
+    RowFormat.putLong(orderedKey, 0, RowKeys.hashPartitionKey(content, keyOffset));
+    System.arraycopy(content, keyOffset, orderedKey, RowFormat.HASH_BYTES, keyLength);
+    row.wrapKey(orderedKey, 0, RowFormat.HASH_BYTES + keyLength);
+    int valueOffset = keyOffset + keyLength;
+    boolean external = isExternal(lengths);
+    row.wrapValue(content, valueOffset, external ? RowFormat.VALUE_HEADER_BYTES : lengths & 0xffff);
+    payloadLocationOffset = external ? valueOffset + RowFormat.VALUE_HEADER_BYTES : -1;
+    return row;
+  }
+
+  /** Returns the index of the first row whose key is not below {@code key}, or the row count. */
+  int findRow(byte[] key) {
+    int low = 0;
+    int high = rowCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (selectRow(middle).compareKey(key) >= 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the size of the selected row, whether or not its payload is loaded. */
+  int getRowBytes() {
+    return row.getByteCount()
+        + (payloadLocationOffset < 0
+            ? 0
+            : RowFormat.getInt(content, payloadLocationOffset + Long.BYTES));
+  }
+
+  StoredRow loadPayload() throws IOException {
+    if (payloadLocationOffset >= 0) {
+      long offset = RowFormat.getLong(content, payloadLocationOffset);
+      int frameBytes =
+          RowFormat.getInt(content, payloadLocationOffset + Long.BYTES + Integer.BYTES);
+      byte[] value = run.readFrame(offset, frameBytes, RowFormat.VALUE_HEADER_BYTES);
+      System.arraycopy(content, row.getValueOffset(), value, 0, RowFormat.VALUE_HEADER_BYTES);
+      row.wrapValue(value, 0, value.length);
+      payloadLocationOffset = -1;
+    }
+    return row;
+  }
+
+  /** Drops the reference to a loaded payload, once no row is selected any more. */
+  void clearRow() {
+    row.wrapValue(EMPTY, 0, 0);
+  }
+}

@@ -1,0 +1,74 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.ExpiryRule;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/**
+ * Describes the bytes of a run. Like them, it does not depend on the server or on the run's file.
+ *
+ * @param id random, and part of each frame's checksum
+ * @param checksum the CRC-32C of all {@code sizeBytes}
+ * @param pageTableBytes the length of the last frame
+ * @param rawBytes the size of the keys and values before compression
+ * @param minPosition the lowest stream position of any row
+ */
+record RunDescriptor(
+    long id,
+    Label label,
+    long sizeBytes,
+    int checksum,
+    int pageTableBytes,
+    long rowCount,
+    long tombstoneCount,
+    long rawBytes,
+    long minPosition,
+    long maxPosition,
+    long maxVersion) {
+  /**
+   * What the writer of a run declares.
+   *
+   * @param sequence the number of the segment's last flush whose removals have been applied
+   * @param windowEndMicros all rows have expired at this time, which may be {@link
+   *     ExpiryRule#NEVER}
+   * @param removals whether each row is a removal: it hides its key in the runs whose {@code
+   *     sequence} is below its version
+   * @param flushTimeMicros the time of the segment's retention when the newest row was flushed
+   */
+  record Label(long sequence, long windowEndMicros, boolean removals, long flushTimeMicros) {
+    Label withWindowEnd(long endMicros) {
+      return new Label(sequence, endMicros, removals, flushTimeMicros);
+    }
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeLong(id);
+    output.writeLong(label.sequence());
+    output.writeLong(label.windowEndMicros());
+    output.writeBoolean(label.removals());
+    output.writeLong(label.flushTimeMicros());
+    output.writeLong(sizeBytes);
+    output.writeInt(checksum);
+    output.writeInt(pageTableBytes);
+    for (long field :
+        new long[] {rowCount, tombstoneCount, rawBytes, minPosition, maxPosition, maxVersion}) {
+      output.writeLong(field);
+    }
+  }
+
+  static RunDescriptor readFrom(DataInput input) throws IOException {
+    return new RunDescriptor(
+        input.readLong(),
+        new Label(input.readLong(), input.readLong(), input.readBoolean(), input.readLong()),
+        input.readLong(),
+        input.readInt(),
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong());
+  }
+}

@@ -1,0 +1,80 @@
+package io.batondb.storage.rows;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open file that holds one or more runs. {@link RunFiles} deletes it with its last reference.
+ */
+final class RunFile {
+  private final long number;
+
+  /** Null if the file was missing at start-up. */
+  private final RunDirectory.@Nullable OpenFile contents;
+
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** Set once the file is complete. */
+  volatile long sizeBytes;
+
+  /** The size of the runs that the {@link RunCatalog} lists. It is guarded by that. */
+  long liveBytes;
+
+  /** The caller holds the first reference. */
+  RunFile(long number, RunDirectory.@Nullable OpenFile contents) {
+    this.number = number;
+    this.contents = contents;
+  }
+
+  long getNumber() {
+    return number;
+  }
+
+  String getName() {
+    return RunFiles.formatName(number);
+  }
+
+  RunDirectory.OpenFile getContents() throws DamagedRunException {
+    if (contents == null) {
+      throw new DamagedRunException(getName(), 0, "it does not exist", null);
+    }
+    return contents;
+  }
+
+  /** Reads exactly {@code length} bytes at {@code offset} into the start of {@code target}. */
+  void readBytes(long offset, byte[] target, int length) throws IOException {
+    RunDirectory.OpenFile file = getContents();
+    ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
+    try {
+      file.read(buffer, offset);
+    } catch (ClosedChannelException failure) {
+      throw failure;
+    } catch (IOException failure) {
+      throw new DamagedRunException(
+          getName(), offset, String.valueOf(failure.getMessage()), failure);
+    }
+    if (buffer.hasRemaining()) {
+      throw new DamagedRunException(getName(), offset, "it ends within length=" + length, null);
+    }
+  }
+
+  void retain() {
+    if (referenceCount.getAndIncrement() == 0) {
+      throw new IllegalStateException("file=" + getName() + " is already released");
+    }
+  }
+
+  /** Returns whether this was the last reference. */
+  boolean release() {
+    return referenceCount.decrementAndGet() == 0;
+  }
+
+  void close() throws IOException {
+    if (contents != null) {
+      contents.close();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.batondb.storage.rows;
+
+import io.batondb.storage.files.FullDiskRetry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends runs to one file, which it creates for the first byte. The file outlives {@link #close}
+ * only if the {@link RunCatalog} has retained it.
+ */
+final class RunFileWriter implements Closeable {
+  private static final int BUFFER_BYTES = 128 << 10;
+
+  /** One sync of a whole file would delay the syncs of the write-ahead log that queue behind it. */
+  private static final int SYNC_BYTES = 1 << 20;
+
+  private final RunFiles files;
+  private final FullDiskRetry retry;
+  private final Throttle throttle;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private @Nullable RunFile file;
+  private long writtenBytes;
+  private long syncedBytes;
+
+  /** May delay or refuse a write. */
+  interface Throttle {
+    Throttle NONE = _ -> {};
+
+    void acquireBytes(int byteCount) throws IOException;
+  }
+
+  RunFileWriter(RunFiles files, FullDiskRetry retry, Throttle throttle) {
+    this.files = files;
+    this.retry = retry;
+    this.throttle = throttle;
+  }
+
+  RunFile getOrCreateFile() throws IOException {
+    if (file == null) {
+      file = retry.runOperation("a new run file", files::createFile);
+    }
+    return file;
+  }
+
+  long getLength() {
+    return writtenBytes + buffer.position();
+  }
+
+  void appendBytes(byte[] data, int length) throws IOException {
+    for (int offset = 0; offset < length; ) {
+      int byteCount = Math.min(length - offset, buffer.remaining());
+      buffer.put(data, offset, byteCount);
+      offset += byteCount;
+      if (!buffer.hasRemaining()) {
+        writeBuffer();
+      }
+    }
+  }
+
+  private void writeBuffer() throws IOException {
+    throttle.acquireBytes(buffer.flip().remaining());
+    RunFile target = getOrCreateFile();
+    while (buffer.hasRemaining()) {
+      writtenBytes +=
+          retry.runOperation(
+              target.getName(), () -> target.getContents().write(buffer, writtenBytes));
+    }
+    buffer.clear();
+    if (writtenBytes - syncedBytes >= SYNC_BYTES) {
+      syncFile();
+    }
+  }
+
+  private void syncFile() throws IOException {
+    getOrCreateFile().getContents().sync();
+    syncedBytes = writtenBytes;
+  }
+
+  /** Makes the runs readable, and their bytes durable. The file's name is not durable yet. */
+  void finishFile() throws IOException {
+    if (getLength() > syncedBytes) {
+      writeBuffer();
+      syncFile();
+    }
+    if (file != null) {
+      file.sizeBytes = writtenBytes;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      files.releaseFile(file);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.Retention;
+import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.storage.files.FullDiskRetry;
+import io.batondb.storage.rows.FrameCodec.Compression;
+import io.batondb.storage.rows.RunCatalog.Edit;
+import io.batondb.storage.rows.RunDescriptor.Label;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The files of one flush. Its runs share a few files, so that the number of syncs does not depend
+ * on the number of partitions and tables. Its tasks may run concurrently.
+ */
+final class RunFlush implements Closeable {
+  private final RunCatalog catalog;
+  private final FullDiskRetry retry;
+  private final List<RunFileWriter> files = new ArrayList<>();
+  private final List<Edit> edits = Collections.synchronizedList(new ArrayList<>());
+
+  RunFlush(RunCatalog catalog, FullDiskRetry retry) {
+    this.catalog = catalog;
+    this.retry = retry;
+  }
+
+  /** Returns at most {@code maxTaskCount} tasks, each of which writes one file. */
+  List<Workers.Task> createTasks(List<FlushInput> inputs, int maxTaskCount, FlushPacer pacer) {
+    List<List<FlushInput>> inputsByBuffer =
+        List.copyOf(inputs.stream().collect(Collectors.groupingBy(FlushInput::buffer)).values());
+    int taskCount = Math.min(maxTaskCount, inputsByBuffer.size());
+    List<Workers.Task> tasks = new ArrayList<>();
+    for (int index = 0; index < taskCount; index++) {
+      List<FlushInput> taskInputs =
+          inputsByBuffer
+              .subList(
+                  index * inputsByBuffer.size() / taskCount,
+                  (index + 1) * inputsByBuffer.size() / taskCount)
+              .stream()
+              .flatMap(List::stream)
+              .toList();
+      RunFileWriter file = createFile();
+      tasks.add(() -> {
+        var writer = new RunWriter(file);
+        for (FlushInput input : taskInputs) {
+          pacer.pauseIfDue();
+          writeSegment(writer, input);
+        }
+        file.finishFile();
+      });
+    }
+    return tasks;
+  }
+
+  private RunFileWriter createFile() {
+    files.add(new RunFileWriter(catalog.getFiles(), retry, RunFileWriter.Throttle.NONE));
+    return files.getLast();
+  }
+
+  private void writeSegment(RunWriter writer, FlushInput input) throws IOException {
+    SegmentRuns segment = catalog.getOrCreateSegment(input.segmentId());
+    long sequence = catalog.takeSequence(segment);
+    Retention retention = input.retention();
+    RowArena arena = input.buffer().getArena();
+    var windows =
+        new WindowWriter(
+            writer,
+            Compression.LZ4,
+            retention,
+            Math.max(retention.timeMicros(), arena.getMaxVersion()));
+    List<Run> runs =
+        new ArrayList<>(
+            windows.writeRuns(
+                () -> openRows(input),
+                new Label(sequence, ExpiryRule.NEVER, false, retention.timeMicros())));
+    if (arena.hasRemovals()) {
+      runs.addAll(
+          windows.writeRuns(
+              () -> openRemovals(input, sequence), new Label(sequence, ExpiryRule.NEVER, true, 0)));
+    }
+    edits.add(new Edit(segment, List.of(), runs));
+  }
+
+  private static WindowWriter.RowSource openRows(FlushInput input) {
+    SortedRows.Cursor cursor = input.openCursor();
+    Retention retention = input.retention();
+    ExpiryRule rule = input.findWindowRule();
+    return () -> {
+      while (cursor.advance()) {
+        StoredRow row = cursor.getRow();
+        if (row.getKind() != RowFormat.KIND_REMOVAL
+            && !retention.isForgotten(row.getExpiryMicros(rule))) {
+          return row;
+        }
+      }
+      return null;
+    };
+  }
+
+  private static WindowWriter.RowSource openRemovals(FlushInput input, long sequence) {
+    SortedRows.Cursor cursor = input.openCursor();
+    return () -> {
+      while (cursor.advance()) {
+        if (cursor.hidesOlderRows()) {
+          return cursor.getRow().createTombstone(sequence, 0);
+        }
+      }
+      return null;
+    };
+  }
+
+  /**
+   * The states get a file of their own, so that the loss of a file of rows does not affect them.
+   */
+  void writeStates(Map<Integer, byte[]> states) throws IOException {
+    if (!states.isEmpty()) {
+      SegmentRuns segment = catalog.getOrCreateSegment(StateSegment.ID);
+      RunFileWriter file = createFile();
+      Run run =
+          StateSegment.writeStates(new RunWriter(file), states, catalog.takeSequence(segment));
+      file.finishFile();
+      edits.add(new Edit(segment, List.of(), List.of(run)));
+    }
+  }
+
+  List<Edit> getEdits() {
+    return edits;
+  }
+
+  long getWrittenBytes() {
+    return files.stream().mapToLong(RunFileWriter::getLength).sum();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (RunFileWriter file : files) {
+      file.close();
+    }
+  }
+}

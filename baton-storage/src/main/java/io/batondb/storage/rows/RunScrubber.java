@@ -1,0 +1,120 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.ExpiryRule;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+
+/**
+ * Verifies the checksum of every run in turn, on a thread of its own, so that damage which no read
+ * meets is repaired while another replica is intact.
+ */
+final class RunScrubber {
+  private static final long STEP_MILLIS = 500;
+  private static final int CHUNK_BYTES = 128 << 10;
+
+  private final RunCatalog catalog;
+  private final RunDamage damage;
+  private final Duration passInterval;
+  private final byte[] chunk = new byte[CHUNK_BYTES];
+
+  /** The rest of this pass, in random order, so that restarts do not always skip the same runs. */
+  private final List<PendingRun> pendingRuns = new ArrayList<>();
+
+  // The progress in the last of the pending runs.
+  private final CRC32C checksum = new CRC32C();
+  private long verifiedBytes;
+
+  private long passDueNanos;
+  private double bytesPerSecond;
+
+  private record PendingRun(SegmentRuns segment, Run run) {}
+
+  private RunScrubber(RunCatalog catalog, RunDamage damage, Duration passInterval) {
+    this.catalog = catalog;
+    this.damage = damage;
+    this.passInterval = passInterval;
+    passDueNanos = System.nanoTime() + passInterval.toNanos();
+  }
+
+  /** Starts a pass at most once per {@code passInterval}, the first one after that time. */
+  static void start(RunCatalog catalog, RunDamage damage, Workers workers, Duration passInterval) {
+    var _ =
+        workers
+            .createBackgroundPool("rows-scrub", 1)
+            .scheduleAtFixedRate(
+                workers.guardTask(new RunScrubber(catalog, damage, passInterval)::runStep),
+                STEP_MILLIS,
+                STEP_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  private void runStep() throws IOException {
+    if (pendingRuns.isEmpty() && System.nanoTime() - passDueNanos >= 0) {
+      startPass();
+    }
+    for (double availableBytes = bytesPerSecond * STEP_MILLIS / 1000;
+        availableBytes > 0 && !pendingRuns.isEmpty(); ) {
+      availableBytes -= verifyChunk(pendingRuns.getLast());
+    }
+  }
+
+  private void startPass() {
+    passDueNanos = System.nanoTime() + passInterval.toNanos();
+    var rate = new ScrubRate();
+    synchronized (catalog) {
+      for (SegmentRuns segment : catalog.getSegments()) {
+        long windowMicros =
+            WindowWriter.getTtlMicros(segment.retention) / WindowWriter.WINDOWS_PER_TTL;
+        for (Run run : segment.runs) {
+          pendingRuns.add(new PendingRun(segment, run));
+          rate.addFile(
+              run.getSizeBytes(),
+              run.getLabel().windowEndMicros() == ExpiryRule.NEVER ? 0 : windowMicros);
+        }
+      }
+    }
+    Collections.shuffle(pendingRuns);
+    bytesPerSecond = rate.getBytesPerSecond();
+  }
+
+  /** Returns the number of bytes that it has read. A run that has been replaced is skipped. */
+  private int verifyChunk(PendingRun pending) throws IOException {
+    Run run = pending.run();
+    synchronized (catalog) {
+      if (!pending.segment().runs.contains(run)) {
+        endRun();
+        return 0;
+      }
+      run.getFile().retain();
+    }
+    int length = (int) Math.min(CHUNK_BYTES, run.getSizeBytes() - verifiedBytes);
+    try {
+      run.readBytes(verifiedBytes, chunk, length);
+      checksum.update(chunk, 0, length);
+      verifiedBytes += length;
+      if (verifiedBytes == run.getSizeBytes()) {
+        if ((int) checksum.getValue() != run.getDescriptor().checksum()) {
+          throw run.createDamageException(
+              0, "the checksum of runBytes=" + verifiedBytes + " does not match");
+        }
+        endRun();
+      }
+    } catch (DamagedRunException failure) {
+      damage.reportDamage(pending.segment(), failure);
+      endRun();
+    }
+    catalog.getFiles().releaseFile(run.getFile());
+    return length;
+  }
+
+  private void endRun() {
+    pendingRuns.removeLast();
+    checksum.reset();
+    verifiedBytes = 0;
+  }
+}
