@@ -11,6 +11,7 @@
   <properties>
     <!-- The tests that need HAProxy, curl, Python and a JDK 17. -->
     <distribution.testExcludes>**/InstallationIT.java</distribution.testExcludes>
+    <forkCount>1</forkCount>
   </properties>
   <dependencies>
     <dependency>

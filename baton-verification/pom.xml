@@ -11,6 +11,8 @@
   <properties>
     <!-- These tests need chromium and chromedriver on PATH. Run them with -DexcludedGroups=none. -->
     <excludedGroups>browser</excludedGroups>
+    <!-- DeploymentParallelism runs the tests in parallel, in one JVM. -->
+    <forkCount>1</forkCount>
   </properties>
   <dependencies>
     <dependency>
