@@ -1,0 +1,4 @@
+# Gateways at full size
+
+**The question.** Do gateways bring 40 + 40 servers under 35,000 packets/s each at the full load, and what limits a write and a switchover
+once they do? One machine cannot answer it: the packet limit, the starved hosts and the slowest of 80 servers exist only on separate machines.
