@@ -111,4 +111,12 @@ public interface ServerLog extends LogStore {
    * budgetBytes}.
    */
   Map<Integer, Long> findCompactionTargets(long budgetBytes);
+
+  /**
+   * Like {@link #findCompactionTargets}, for the entries that are so old that they must go, because
+   * they may have values that have been deleted since.
+   */
+  default Map<Integer, Long> findErasureTargets() {
+    return Map.of();
+  }
 }

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     server leads; null for 7 days
  * @param snapshotBytesPerSecond the most snapshot rows that this server sends to each cluster; null
  *     for 64 MiB
+ * @param erasureSeconds the time after which no file of this server has a deleted value; null for
+ *     30 days
  */
 public record ServerConfig(
     String name,
@@ -46,9 +48,12 @@ public record ServerConfig(
     @Nullable Path tlsDirectory,
     @Nullable Boolean anonymousMonitoring,
     @Nullable Integer tombstoneGraceSeconds,
-    @Nullable Long snapshotBytesPerSecond) {
+    @Nullable Long snapshotBytesPerSecond,
+    @Nullable Integer erasureSeconds) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 3;
+  private static final Duration DEFAULT_ERASURE_DELAY = Duration.ofDays(30);
+  private static final int MIN_ERASURE_SECONDS = 20;
 
   public ServerConfig {
     ConfigChecks.requireName("name", "server", name);
@@ -69,6 +74,10 @@ public record ServerConfig(
       throw BatonException.invalid(
           "snapshotBytesPerSecond=%d must be at least %d",
           snapshotBytesPerSecond, Limits.MAX_PAGE_BYTES);
+    }
+    if (erasureSeconds != null) {
+      ConfigChecks.requireRange(
+          "erasureSeconds", erasureSeconds, MIN_ERASURE_SECONDS, Integer.MAX_VALUE);
     }
     if (rebuildDelaySeconds != null) {
       ConfigChecks.requireRange("rebuildDelaySeconds", rebuildDelaySeconds, 2, Integer.MAX_VALUE);
@@ -104,6 +113,7 @@ public record ServerConfig(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -122,7 +132,12 @@ public record ServerConfig(
         directory,
         anonymousMonitoring,
         tombstoneGraceSeconds,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        erasureSeconds);
+  }
+
+  public Duration getErasureDelay() {
+    return erasureSeconds == null ? DEFAULT_ERASURE_DELAY : Duration.ofSeconds(erasureSeconds);
   }
 
   public NodeSettings createNodeSettings(long heapBytes) {

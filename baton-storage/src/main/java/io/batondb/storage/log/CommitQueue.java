@@ -47,6 +47,23 @@ final class CommitQueue {
     }
   }
 
+  /**
+   * Returns whether {@link #takeBatch} would not wait for a first write, after at most {@code
+   * timeoutMillis}.
+   */
+  boolean awaitWrite(long timeoutMillis) throws InterruptedException {
+    lock.lock();
+    try {
+      long remainingNanos = Duration.ofMillis(timeoutMillis).toNanos();
+      while (writes.isEmpty() && !closed && remainingNanos > 0) {
+        remainingNanos = changed.awaitNanos(remainingNanos);
+      }
+      return !writes.isEmpty() || closed;
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Waits for the next batch. Returns an empty list once the queue is closed and drained. */
   List<QueuedWrite> takeBatch() throws InterruptedException {
     lock.lock();

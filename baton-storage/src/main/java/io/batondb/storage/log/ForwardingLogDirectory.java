@@ -53,6 +53,11 @@ abstract class ForwardingLogDirectory implements LogDirectory {
   }
 
   @Override
+  public long readModifiedMillis(String name) throws IOException {
+    return directory.readModifiedMillis(name);
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     return directory.getUsableBytes();
   }

@@ -162,6 +162,11 @@ final class LocalLogDirectory implements LogDirectory {
   }
 
   @Override
+  public long readModifiedMillis(String name) throws IOException {
+    return Files.getLastModifiedTime(Path.of(getPath(name))).toMillis();
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     return fileStore.getUsableSpace();
   }

@@ -26,7 +26,7 @@ final class LogCatalog {
   /** A write, and the summary of its group's log after it. */
   record Change(LogWrite write, RecoveredLog result) {}
 
-  record SealedSegment(Segment segment, long sizeBytes) {}
+  record SealedSegment(Segment segment, long sizeBytes, long sealedAtMillis) {}
 
   /**
    * A range of entries in one segment.
@@ -146,7 +146,8 @@ final class LogCatalog {
 
   /** Replaces the active segment, which has been sealed at {@code sealedSizeBytes}. */
   synchronized void switchSegment(long sealedSizeBytes, Segment next, long checkpointBytes) {
-    sealedSegments.addLast(new SealedSegment(activeSegment, sealedSizeBytes));
+    sealedSegments.addLast(
+        new SealedSegment(activeSegment, sealedSizeBytes, System.currentTimeMillis()));
     sealedBytes += sealedSizeBytes;
     activeSegment = next;
     activeBytes = checkpointBytes;
@@ -209,6 +210,20 @@ final class LogCatalog {
       remainingBytes -= sealed.sizeBytes();
       firstKeptNumber++;
     }
+    return findTargets(firstKeptNumber);
+  }
+
+  /**
+   * Returns the compaction targets that free the segments that were sealed before {@code
+   * timeMillis}.
+   */
+  synchronized Map<Integer, Long> findTargetsSealedBefore(long timeMillis) {
+    long count =
+        sealedSegments.stream().takeWhile(sealed -> sealed.sealedAtMillis() < timeMillis).count();
+    return count == 0 ? Map.of() : findTargets(getFirstSegmentNumber() + count);
+  }
+
+  private Map<Integer, Long> findTargets(long firstKeptNumber) {
     Map<Integer, Long> targets = new TreeMap<>();
     for (Map.Entry<Integer, Group> entry : groups.entrySet()) {
       long index = findLastIndexBefore(entry.getValue(), firstKeptNumber);

@@ -54,5 +54,8 @@ interface LogDirectory extends Closeable {
    */
   byte[] readFileIdentity(String name) throws IOException;
 
+  /** Returns the wall clock time of the last write to the file {@code name}. */
+  long readModifiedMillis(String name) throws IOException;
+
   long getUsableBytes() throws IOException;
 }

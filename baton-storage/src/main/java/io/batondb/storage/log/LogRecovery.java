@@ -163,7 +163,8 @@ final class LogRecovery {
     try (LogFile file = directory.openForReading(Segment.formatFileName(number))) {
       Segment segment = new Segment(number, Checkpoint.readHeader(file).salt());
       catalog.addSealedSegment(
-          new LogCatalog.SealedSegment(segment, file.getSize()),
+          new LogCatalog.SealedSegment(
+              segment, file.getSize(), directory.readModifiedMillis(segment.getFileName())),
           SegmentIndex.readIndex(file, segment));
     }
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Appends batches to the active segment, and rotates segments. Used by one thread at a time. */
@@ -21,12 +22,17 @@ final class SegmentWriter implements Closeable {
   private final LogDirectory directory;
   private final SparePool spares;
   private final int segmentBytes;
+  private final long maxActiveNanos;
   private final FrameBuffer frames = new FrameBuffer();
   private final LogCatalog catalog;
   private ActiveFile active;
 
   private record ActiveFile(
-      Segment segment, LogFile file, long checkpointBytes, boolean preallocated) {}
+      Segment segment,
+      LogFile file,
+      long checkpointBytes,
+      boolean preallocated,
+      long createdNanos) {}
 
   /**
    * Starts a new segment. A recovered segment is never appended to, so the remains of a torn batch
@@ -35,11 +41,15 @@ final class SegmentWriter implements Closeable {
    * @param recovered null for an empty directory
    */
   SegmentWriter(
-      LogDirectory directory, SparePool spares, int segmentBytes, @Nullable LogCatalog recovered)
+      LogDirectory directory,
+      SparePool spares,
+      LogSettings settings,
+      @Nullable LogCatalog recovered)
       throws IOException {
     this.directory = directory;
     this.spares = spares;
-    this.segmentBytes = segmentBytes;
+    segmentBytes = settings.segmentBytes();
+    maxActiveNanos = TimeUnit.MILLISECONDS.toNanos(settings.getErasurePeriodMillis());
     if (recovered == null) {
       active = createSegment(new Checkpoint(1, Map.of()), 0);
       catalog = new LogCatalog(active.segment(), active.checkpointBytes(), 0, Map.of());
@@ -100,6 +110,14 @@ final class SegmentWriter implements Closeable {
     } else if (catalog.getActiveBytes() >= segmentBytes / divisor) {
       spares.requestSpare();
     }
+    rotateIfAged();
+  }
+
+  /** Only a sealed segment can be freed. On a full disk, a rotation would block the next batch. */
+  void rotateIfAged() throws IOException {
+    if (System.nanoTime() - active.createdNanos() > maxActiveNanos && !spares.isDiskNearlyFull()) {
+      rotateActiveSegment(0);
+    }
   }
 
   private void rotateActiveSegment(long minSizeBytes) throws IOException {
@@ -141,9 +159,11 @@ final class SegmentWriter implements Closeable {
       file.sync();
     }
     directory.rename(temporaryName, segment.getFileName());
+    spares.recordSegment(spareName, segment.getFileName());
     directory.sync();
     LogFile file = directory.openForWriting(segment.getFileName());
-    return new ActiveFile(segment, file, frames.getEndOffset(), spareName != null);
+    return new ActiveFile(
+        segment, file, frames.getEndOffset(), spareName != null, System.nanoTime());
   }
 
   @Override

@@ -4,7 +4,11 @@ import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.log.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps fully written files ready to become segments, because overwriting such a file needs no file
  * system metadata update. Its thread zero-fills, recycles and deletes files.
+ *
+ * <p>A recycled file keeps old entries wherever it is not overwritten, so it is zero-filled again
+ * once they may be an erasure period old.
  */
 final class SparePool implements AutoCloseable {
   /** This many spares are kept unless {@link #setMinFreeBytes} forbids it, and count as usable. */
@@ -30,11 +37,24 @@ final class SparePool implements AutoCloseable {
 
   private static final int FILL_CHUNK_BYTES = 1 << 20;
   private static final long REFRESH_INTERVAL_MILLIS = 250;
+
+  /** The files of an earlier run are not zero-filled while the server catches up. */
+  private static final long STARTUP_ERASURE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private static final Pattern SPARE_NAME = Pattern.compile("[0-9]{1,18}\\.spare");
 
   private final LogDirectory directory;
   private final int segmentBytes;
+  private final long erasurePeriodNanos;
+  private final long startNanos = System.nanoTime();
   private final FailureLatch failureLatch;
+
+  /** For each file that has held entries only in this run, a time before its oldest one. */
+  private final Map<String, Long> firstUseNanosByName = new ConcurrentHashMap<>();
+
+  /** The spares that have only zeros. */
+  private final Set<String> zeroedNames = ConcurrentHashMap.newKeySet();
+
   private final Queue<String> spareNames = new ConcurrentLinkedQueue<>();
   private final AtomicLong lastSpareNumber = new AtomicLong();
   private final AtomicBoolean preparing = new AtomicBoolean();
@@ -46,9 +66,10 @@ final class SparePool implements AutoCloseable {
   private volatile long minFreeBytes;
   private volatile boolean closed;
 
-  SparePool(LogDirectory directory, int segmentBytes, FailureLatch failureLatch) {
+  SparePool(LogDirectory directory, LogSettings settings, FailureLatch failureLatch) {
     this.directory = directory;
-    this.segmentBytes = segmentBytes;
+    segmentBytes = settings.segmentBytes();
+    erasurePeriodNanos = TimeUnit.MILLISECONDS.toNanos(settings.getErasurePeriodMillis());
     this.failureLatch = failureLatch;
   }
 
@@ -76,7 +97,11 @@ final class SparePool implements AutoCloseable {
 
   void startRefreshing() {
     executor.scheduleWithFixedDelay(
-        () -> failureLatch.runTask(this::deleteExcessSpares),
+        () ->
+            failureLatch.runTask(() -> {
+              deleteExcessSpares();
+              eraseAgedSpare();
+            }),
         REFRESH_INTERVAL_MILLIS,
         REFRESH_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -93,10 +118,51 @@ final class SparePool implements AutoCloseable {
     while (freeBytes < minFreeBytes && spareNames.size() > 1) {
       String name = takeSpare();
       if (name != null) {
-        directory.delete(name);
+        deleteFile(name);
       }
       refreshUsableBytes();
     }
+  }
+
+  /** Overwrites the file in place, which needs no free space. */
+  private void eraseAgedSpare() throws IOException {
+    for (String name : List.copyOf(spareNames)) {
+      if (!zeroedNames.contains(name) && isAged(name) && spareNames.remove(name)) {
+        fillSpareOrDelete(name);
+        return;
+      }
+    }
+  }
+
+  private boolean isAged(String name) {
+    Long firstUseNanos = firstUseNanosByName.get(name);
+    return firstUseNanos == null
+        ? System.nanoTime() - startNanos > Math.min(erasurePeriodNanos, STARTUP_ERASURE_DELAY_NANOS)
+        : System.nanoTime() - firstUseNanos > erasurePeriodNanos;
+  }
+
+  /**
+   * Records that {@code spareName}, or a new file if that is null, has become {@code segmentName}.
+   */
+  void recordSegment(@Nullable String spareName, String segmentName) {
+    if (spareName == null || zeroedNames.remove(spareName)) {
+      firstUseNanosByName.put(segmentName, System.nanoTime());
+    } else {
+      moveFirstUse(spareName, segmentName);
+    }
+  }
+
+  private void moveFirstUse(String sourceName, String targetName) {
+    Long firstUseNanos = firstUseNanosByName.remove(sourceName);
+    if (firstUseNanos != null) {
+      firstUseNanosByName.put(targetName, firstUseNanos);
+    }
+  }
+
+  private void deleteFile(String name) throws IOException {
+    firstUseNanosByName.remove(name);
+    zeroedNames.remove(name);
+    directory.delete(name);
   }
 
   private void refreshUsableBytes() throws IOException {
@@ -132,19 +198,18 @@ final class SparePool implements AutoCloseable {
     if (!hasSpare() && !isDiskNearlyFull() && preparing.compareAndSet(false, true)) {
       submitTask(() -> {
         if (!hasSpare()) {
-          prepareSpare();
+          fillSpareOrDelete(createSpareName());
         }
         preparing.set(false);
       });
     }
   }
 
-  private boolean isDiskNearlyFull() {
+  boolean isDiskNearlyFull() {
     return usableBytes < 2L * segmentBytes || freeBytes - segmentBytes < minFreeBytes;
   }
 
-  private void prepareSpare() throws IOException {
-    String name = createSpareName();
+  private void fillSpareOrDelete(String name) throws IOException {
     try {
       fillSpare(name);
     } catch (IOException e) {
@@ -153,7 +218,7 @@ final class SparePool implements AutoCloseable {
       if (!FullDiskRetry.isCausedByFullDisk(e)) {
         throw e;
       }
-      directory.delete(name);
+      deleteFile(name);
     }
   }
 
@@ -169,6 +234,8 @@ final class SparePool implements AutoCloseable {
         file.sync();
       }
     }
+    firstUseNanosByName.remove(name);
+    zeroedNames.add(name);
     spareNames.add(name);
   }
 
@@ -182,7 +249,7 @@ final class SparePool implements AutoCloseable {
     int maxSpareCount =
         usableBytes > 4L * MAX_SPARE_COUNT * segmentBytes ? MAX_SPARE_COUNT : RESERVED_SPARE_COUNT;
     if (sizeBytes < segmentBytes || spareNames.size() >= maxSpareCount) {
-      directory.delete(name);
+      deleteFile(name);
       directory.sync();
       return;
     }
@@ -192,7 +259,12 @@ final class SparePool implements AutoCloseable {
     try (LogFile file = directory.openForWriting(spareName)) {
       file.truncate(segmentBytes);
     }
-    spareNames.add(spareName);
+    moveFirstUse(name, spareName);
+    if (isAged(spareName)) {
+      fillSpareOrDelete(spareName);
+    } else {
+      spareNames.add(spareName);
+    }
   }
 
   private void submitTask(FailureLatch.IoTask task) {

@@ -35,8 +35,11 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   /** Keeps every offset in a segment below 2 GiB. */
   private static final int MAX_RECORD_BYTES = 512 << 20;
 
+  private static final long IDLE_CHECK_INTERVAL_MILLIS = 500;
+
   private final LogDirectory directory;
   private final Executor owner;
+  private final long erasurePeriodMillis;
   private final FailureLatch failureLatch;
   private final FullDiskRetry fullDiskRetry = new FullDiskRetry();
   private final SparePool spares;
@@ -66,16 +69,14 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.owner = owner;
+    erasurePeriodMillis = settings.getErasurePeriodMillis();
     failureLatch = new FailureLatch(onFatal);
     LogCatalog recovered = new LogRecovery(directory).recoverCatalog();
-    spares = new SparePool(directory, settings.segmentBytes(), failureLatch);
+    spares = new SparePool(directory, settings, failureLatch);
     spares.loadSpares();
     writer =
         new SegmentWriter(
-            new RetryingLogDirectory(directory, fullDiskRetry),
-            spares,
-            settings.segmentBytes(),
-            recovered);
+            new RetryingLogDirectory(directory, fullDiskRetry), spares, settings, recovered);
     catalog = writer.getCatalog();
     reader = new EntryReader(directory, catalog);
     queue = new CommitQueue(settings.minSyncInterval());
@@ -183,8 +184,8 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
 
   private void commitBatches() throws IOException {
     try {
-      List<QueuedWrite> batch = queue.takeBatch();
-      for (; !batch.isEmpty() && !failureLatch.hasFailed(); batch = queue.takeBatch()) {
+      List<QueuedWrite> batch = awaitBatch();
+      for (; !batch.isEmpty() && !failureLatch.hasFailed(); batch = awaitBatch()) {
         commitBatch(batch);
       }
     } catch (InterruptedException e) {
@@ -194,6 +195,13 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
         throw e;
       }
     }
+  }
+
+  private List<QueuedWrite> awaitBatch() throws InterruptedException, IOException {
+    while (!queue.awaitWrite(IDLE_CHECK_INTERVAL_MILLIS)) {
+      writer.rotateIfAged();
+    }
+    return queue.takeBatch();
   }
 
   private void commitBatch(List<QueuedWrite> batch) throws IOException {
@@ -326,6 +334,11 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   @Override
   public Map<Integer, Long> findCompactionTargets(long budgetBytes) {
     return catalog.findCompactionTargets(budgetBytes);
+  }
+
+  @Override
+  public Map<Integer, Long> findErasureTargets() {
+    return catalog.findTargetsSealedBefore(System.currentTimeMillis() - erasurePeriodMillis);
   }
 
   /**

@@ -243,6 +243,11 @@ final class MemoryLogDirectory implements LogDirectory {
   }
 
   @Override
+  public long readModifiedMillis(String name) {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public synchronized long getUsableBytes() {
     return reportsFullDisk ? 0 : computeFreeBytes();
   }

@@ -1,7 +1,11 @@
 package io.batondb.core.partition.log;
 
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.raft.RaftNode;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Frees the memory and the disk space of one partition's log, behind its {@link AppliedLog}. */
 public final class LogTrimmer {
@@ -18,6 +22,11 @@ public final class LogTrimmer {
   /** Whether a replica has been dead since the staging of a snapshot in this log began. */
   private boolean snapshotMissed;
 
+  /**
+   * The index up to which old entries are about to be truncated. A rewrite would renew their age.
+   */
+  private long erasureIndex;
+
   /** The base at which the log was too large to rewrite. */
   private long oversizedBaseIndex = -1;
 
@@ -26,6 +35,23 @@ public final class LogTrimmer {
     this.raft = raft;
     this.log = log;
     positionIndex = log.getPositionIndex();
+  }
+
+  /** Returns, by group, the index up to which the server's log is over its budget or too old. */
+  public static Map<Integer, Long> findTargets(ShardContext context) {
+    ServerLog logStore = context.logStore();
+    var targets = new TreeMap<Integer, Long>();
+    // The log of an Offline cluster may have lost rows that are not exported yet.
+    if (context.hasLease() && context.getRole() != Role.OFFLINE) {
+      targets.putAll(logStore.findErasureTargets());
+    }
+    long budgetBytes = context.getLogBudgetBytes();
+    if (logStore.getSizeBytes() > budgetBytes) {
+      logStore
+          .findCompactionTargets(budgetBytes)
+          .forEach((groupId, index) -> targets.merge(groupId, index, Math::max));
+    }
+    return targets;
   }
 
   /**
@@ -58,6 +84,12 @@ public final class LogTrimmer {
    * @return whether the state must be checkpointed before the log can be truncated that far
    */
   public boolean releaseDisk(long budgetIndex) {
+    // For the budget, the last few entries are not worth a snapshot to whoever lacks them.
+    boolean erasing = budgetIndex > 0 && !context.logStore().findErasureTargets().isEmpty();
+    if (erasing) {
+      positionIndex.ensureSampleFrom(budgetIndex);
+    }
+    erasureIndex = erasing ? positionIndex.findCeilingIndex(budgetIndex) : 0;
     long missedIndex = findMissedSnapshotIndex();
     long releasedIndex =
         Math.max(
@@ -100,7 +132,8 @@ public final class LogTrimmer {
         && raft.getBaseIndex() < raft.getLastIndex()
         && raft.getBaseIndex() != oversizedBaseIndex
         && log.getAppliedIndex() >= raft.getCommitIndex()
-        && log.getCheckpointedIndex() >= Math.min(log.getAppliedIndex(), budgetIndex);
+        && log.getCheckpointedIndex()
+            >= Math.min(log.getAppliedIndex(), Math.max(budgetIndex, erasureIndex));
   }
 
   /** Moves the retained entries to the end of the server's log. */

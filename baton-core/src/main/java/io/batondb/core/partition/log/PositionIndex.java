@@ -27,10 +27,13 @@ final class PositionIndex {
 
   private long bytesSinceSample;
   private boolean truncated;
+  private long lastIndex;
+  private long lastPosition;
 
   /** Starts again after the entry at {@code index}, which has replaced the stream. */
   void reset(long index, long position) {
     truncated = false;
+    lastIndex = 0;
     samples.clear();
     samples.add(new Sample(index, position));
   }
@@ -61,12 +64,24 @@ final class PositionIndex {
 
   void addEntry(LogEntry entry, long endPosition) {
     bytesSinceSample += entry.payload().length;
-    if (bytesSinceSample < SAMPLE_BYTES
-        && entry.index() - samples.getLast().index() < SAMPLE_ENTRIES) {
-      return;
+    lastIndex = entry.index();
+    lastPosition = endPosition;
+    if (bytesSinceSample >= SAMPLE_BYTES
+        || lastIndex - samples.getLast().index() >= SAMPLE_ENTRIES) {
+      sampleLastEntry();
     }
+  }
+
+  /** Lets the last entries of an idle partition be truncated, if {@code index} is among them. */
+  void ensureSampleFrom(long index) {
+    if (samples.getLast().index() < index && index <= lastIndex) {
+      sampleLastEntry();
+    }
+  }
+
+  private void sampleLastEntry() {
     bytesSinceSample = 0;
-    samples.add(new Sample(entry.index(), endPosition));
+    samples.add(new Sample(lastIndex, lastPosition));
     if (samples.size() > MAX_SAMPLES) {
       thinSamples();
     }

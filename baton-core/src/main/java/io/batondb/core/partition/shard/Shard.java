@@ -5,6 +5,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.RouterPool;
+import io.batondb.core.partition.log.LogTrimmer;
 import io.batondb.core.partition.read.RoleRecordCheck;
 import io.batondb.core.partition.snapshot.SnapshotSlots;
 import io.batondb.core.port.ServerLog;
@@ -155,11 +156,7 @@ public final class Shard implements ReplicaHost {
     ServerLog logStore = context.logStore();
     logStore.setMinFreeDiskBytes(
         context.settings().diskReserveBytes() + context.rowStore().getMetrics().bufferedBytes());
-    long budgetBytes = context.getLogBudgetBytes();
-    Map<Integer, Long> targets =
-        logStore.getSizeBytes() > budgetBytes
-            ? logStore.findCompactionTargets(budgetBytes)
-            : Map.of();
+    Map<Integer, Long> targets = LogTrimmer.findTargets(context);
     getReplicas()
         .forEach(replica ->
             replica.runMaintenance(
