@@ -13,8 +13,7 @@ import java.util.function.LongSupplier;
 final class LoopPacer implements Loop.Pacer {
 
   private static final long MIN_CYCLE_NANOS = Duration.ofMillis(1).toNanos();
-  private static final long MAX_CYCLE_NANOS = Duration.ofMillis(3).toNanos();
-  private static final int CYCLES_PER_OWNER_INTERVAL = 4;
+  
   private static final long MIN_MESSAGES_PER_SECOND = 3000;
 
   private final PacingTrials trials = new PacingTrials(MIN_MESSAGES_PER_SECOND);
@@ -44,7 +43,7 @@ final class LoopPacer implements Loop.Pacer {
       windowStartNanos = nowNanos;
     }
     long cycleNanos =
-        Math.min(getOwnerIntervalNanos.getAsLong() / CYCLES_PER_OWNER_INTERVAL, MAX_CYCLE_NANOS);
+        getOwnerIntervalNanos.getAsLong() / OwnerPacer.CYCLES_PER_INTERVAL;
     if (cycleNanos < MIN_CYCLE_NANOS) {
       cycleNanos = trials.isPacing() ? MIN_CYCLE_NANOS : 0;
     }

@@ -16,16 +16,19 @@ final class OwnerPacer implements Loop.Pacer {
   /** An owner that is less busy delays nothing. */
   private static final double MIN_BUSY_SHARE = 0.1;
 
-  /** The interval grows by a hundredth of this for each further percent of the time. */
-  private static final long INTERVAL_SLOPE_NANOS = Duration.ofMillis(50).toNanos();
+  /**
+   * The share at which the interval reaches its maximum. It grows with the cube of the share, so
+   * that a server with spare capacity pays little latency.
+   */
+  private static final double MAX_BUSY_SHARE = 0.6;
 
   static final long MAX_INTERVAL_NANOS = Duration.ofMillis(24).toNanos();
   private static final long MAX_CRITICAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   /** A commit waits for about two cycles of the loop. */
-  private static final int CYCLES_PER_INTERVAL = 8;
+  static final int CYCLES_PER_INTERVAL = 8;
 
-  private static final long MAX_CYCLE_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long BACKGROUND_CYCLE_NANOS = Duration.ofMillis(4).toNanos();
 
   /** A shorter sleep costs as much as the wake-up that it saves. */
   private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos() / 5;
@@ -75,11 +78,11 @@ final class OwnerPacer implements Loop.Pacer {
   }
 
   private long computeIntervalNanos() {
-    if (!trials.isPacing()) {
+    if (!trials.isPacing() || busyShare < MIN_BUSY_SHARE) {
       return 0;
     }
     return Math.min(
-        (long) (Math.max(0, busyShare - MIN_BUSY_SHARE) * INTERVAL_SLOPE_NANOS),
+        (long) (Math.pow(busyShare / MAX_BUSY_SHARE, 3) * MAX_INTERVAL_NANOS),
         urgency == Urgency.CRITICAL ? MAX_CRITICAL_INTERVAL_NANOS : MAX_INTERVAL_NANOS);
   }
 
@@ -118,7 +121,7 @@ final class OwnerPacer implements Loop.Pacer {
 
   private long getCycleNanos() {
     return switch (urgency) {
-      case BACKGROUND -> Math.min(getIntervalNanos(), MAX_CYCLE_NANOS);
+      case BACKGROUND -> intervalNanos == 0 ? 0 : BACKGROUND_CYCLE_NANOS;
       case NORMAL -> getIntervalNanos() / CYCLES_PER_INTERVAL;
       case CRITICAL -> 0;
     };

@@ -24,7 +24,7 @@ class LoopPacerTest {
 
   @Test
   void followsTheIntervalOfABusyOwner() {
-    ownerIntervalNanos = Duration.ofMillis(8).toNanos();
+    ownerIntervalNanos = Duration.ofMillis(16).toNanos();
 
     assertThat(pacer.startIteration(0, 0, 0)).isEqualTo(Duration.ofMillis(2).toNanos());
   }

@@ -24,7 +24,7 @@ class OwnerPacerTest {
     long fastNanos = measureMeanInterval(MILLISECOND, 0.1, OwnerPacerTest::getConstantRate);
     long slowNanos = measureMeanInterval(3 * MILLISECOND, 0.3, OwnerPacerTest::getConstantRate);
 
-    assertThat(fastNanos).isBetween(5 * MILLISECOND, 9 * MILLISECOND);
+    assertThat(fastNanos).isBetween(3 * MILLISECOND, 6 * MILLISECOND);
     assertThat(slowNanos).isBetween(2 * fastNanos, OwnerPacer.MAX_INTERVAL_NANOS);
   }
 
