@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 final class LoopPacer implements Loop.Pacer {
 
   private static final long MIN_CYCLE_NANOS = Duration.ofMillis(1).toNanos();
-  
+
   private static final long MIN_MESSAGES_PER_SECOND = 3000;
 
   private final PacingTrials trials = new PacingTrials(MIN_MESSAGES_PER_SECOND);
@@ -42,8 +42,7 @@ final class LoopPacer implements Loop.Pacer {
       messageCount = 0;
       windowStartNanos = nowNanos;
     }
-    long cycleNanos =
-        getOwnerIntervalNanos.getAsLong() / OwnerPacer.CYCLES_PER_INTERVAL;
+    long cycleNanos = getOwnerIntervalNanos.getAsLong() / OwnerPacer.CYCLES_PER_INTERVAL;
     if (cycleNanos < MIN_CYCLE_NANOS) {
       cycleNanos = trials.isPacing() ? MIN_CYCLE_NANOS : 0;
     }

@@ -10,6 +10,7 @@ import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
@@ -24,8 +25,14 @@ public final class LeaderPolicy implements ProblemSource {
   /** 500 ms between two steps of the return to the preferred leaders. */
   private static final int RETURN_INTERVAL_TICKS = 10;
 
-  /** A step returns one leadership for each this many replicas of the server. */
-  private static final int REPLICAS_PER_RETURN = 64;
+  /** 100 ms between two steps in which a starved server passes leaderships on. */
+  private static final int SHED_INTERVAL_TICKS = 2;
+
+  /** A step moves one leadership for each this many replicas of the server. */
+  private static final int REPLICAS_PER_MOVE = 64;
+
+  /** About this many neighbors return leaderships in one step, so that a few probe the server. */
+  private static final int NEIGHBORS_PER_RETURN = 4;
 
   /** 10 s. */
   private static final int PROBLEM_TICK_COUNT = 200;
@@ -135,10 +142,48 @@ public final class LeaderPolicy implements ProblemSource {
               successors.hasResponsiveQuorumWithout(replica.getPartition(), context.self().id()))
           .forEach(replica -> transferLeadership(replica, true, cause));
     }
+    if (detector.isStarved() && !isOffline()) {
+      shedLeaderships();
+    }
     if (++tickCount % RETURN_INTERVAL_TICKS == 0) {
       balanceLeaders();
     }
     changeLog.logChanges(shard.getReplicas());
+  }
+
+  /**
+   * Passes on one leadership at a time, so that a server whose own load delays it keeps what it can
+   * serve. A switchover waits for the slowest leader, so all leave before its fence, and none
+   * during its pause.
+   */
+  private void shedLeaderships() {
+    RoleRecord roles = context.metadata().getRoles();
+    boolean switching = roles.hasTransition(Transition.Kind.SWITCHOVER);
+    if (switching ? roles.getActive() == null : tickCount % SHED_INTERVAL_TICKS != 0) {
+      return;
+    }
+    var movable = new ArrayList<>(listLeaders());
+    movable.removeIf(
+        replica -> replica.getHealth().isTransferring() || !hasFasterSuccessor(replica));
+    Collections.shuffle(movable, context.scheduler().getRandom());
+    movable.stream()
+        .limit(switching ? movable.size() : countPerStep())
+        .forEach(replica -> transferLeadership(replica, true, "STARVED"));
+  }
+
+  private boolean hasFasterSuccessor(Replica replica) {
+    int selfId = context.self().id();
+    return successors.hasResponsiveQuorumWithout(replica.getPartition(), selfId)
+        && successors
+            .findResponsiveSuccessor(replica.getPartition(), selfId)
+            .filter(detector::hasHeadroom)
+            .filter(this::isReadyToLead)
+            .filter(replica.getHealth()::canContinueLinksOn)
+            .isPresent();
+  }
+
+  private int countPerStep() {
+    return Math.ceilDiv(shard.getReplicas().size(), REPLICAS_PER_MOVE);
   }
 
   /** Starts the elections for the partitions of a server whose connection has closed. */
@@ -203,10 +248,15 @@ public final class LeaderPolicy implements ProblemSource {
         returnable.add(replica);
       }
     }
+    long neighborCount = detector.countNeighbors();
+    if (neighborCount > NEIGHBORS_PER_RETURN
+        && context.scheduler().getRandom().nextLong(neighborCount) >= NEIGHBORS_PER_RETURN) {
+      return;
+    }
     // A partition that cannot move must not block the others.
     Collections.shuffle(returnable, context.scheduler().getRandom());
     returnable.stream()
-        .limit(Math.ceilDiv(shard.getReplicas().size(), REPLICAS_PER_RETURN))
+        .limit(countPerStep())
         .forEach(replica -> {
           boolean preferred = isReturnable(replica);
           transferLeadership(replica, !preferred, preferred ? "PREFERRED_LEADER" : "LOAD");

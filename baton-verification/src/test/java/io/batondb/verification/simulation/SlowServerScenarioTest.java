@@ -154,6 +154,53 @@ class SlowServerScenarioTest {
   }
 
   @SeededTest
+  void starvedServerLeadsNothingUntilItRecovers(long seed) {
+    var fixture = new Fixture(seed, 5);
+    Map<String, Long> expectedCounts = fixture.countLeaderships(EAST);
+    long leadershipCount = expectedCounts.get("east-1");
+    long firstTermSum = fixture.sumTerms();
+    Scheduler.Cancellable healing = starveServer(fixture.getServer(EAST));
+    fixture.simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(fixture.measureMaxWaitMillis(Duration.ofSeconds(15))).isLessThan(25);
+    assertThat(fixture.countLeaderships(EAST)).doesNotContainKey("east-1");
+    assertThat(fixture.sumTerms()).isEqualTo(firstTermSum + leadershipCount);
+
+    healing.cancel();
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    assertThat(fixture.countLeaderships(EAST)).isEqualTo(expectedCounts);
+  }
+
+  @SeededTest
+  void starvedServersLeadNothingInASwitchover(long seed) {
+    var fixture = new Fixture(seed, 3);
+    starveServer(fixture.getServer(EAST));
+    starveServer(fixture.getServer(WEST));
+    fixture.simulation.runFor(Duration.ofMillis(1500));
+    Scenario.completeSwitchover(fixture.simulation);
+
+    assertThat(fixture.countLeaderships(EAST)).doesNotContainKey("east-1");
+    assertThat(fixture.countLeaderships(WEST)).doesNotContainKey("west-1");
+    fixture.simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void briefStallsMoveNoLeadership(long seed) {
+    var fixture = new Fixture(seed, 3);
+    long expectedTermSum = fixture.sumTerms();
+    getProcess(fixture.getServer(EAST))
+        .limitDutyCycle(Duration.ofSeconds(1), Duration.ofMillis(90));
+    fixture.measureMaxWaitMillis(Duration.ofSeconds(10));
+
+    assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
+  }
+
+  /** The stalls are too short for the neighbors to find the server slow. */
+  private static Scheduler.Cancellable starveServer(SimulatedServer server) {
+    return getProcess(server).limitDutyCycle(Duration.ofMillis(14), Duration.ofMillis(23));
+  }
+
+  @SeededTest
   void equallySlowServersKeepTheirLeaderships(long seed) {
     var fixture = new Fixture(seed, 3);
     long expectedTermSum = fixture.sumTerms();

@@ -44,6 +44,7 @@ public final class FailureDetector {
   private final Map<Integer, PeerMonitor> monitors = new TreeMap<>();
   private final DelayStatistics ownDelays = new DelayStatistics();
   private final DemotionBackoff backoff = new DemotionBackoff();
+  private final StarvationMonitor starvation = new StarvationMonitor();
   private Probe.State state = Probe.State.HEALTHY;
   private boolean demoted;
   private long tickCount;
@@ -106,11 +107,14 @@ public final class FailureDetector {
     List<PeerMonitor> neighbors =
         monitors.values().stream().filter(PeerMonitor::isMeasured).toList();
     neighbors.forEach(monitor -> monitor.setSuspicion(evaluatePeer(monitor, neighbors)));
+    starvation.recordTick(
+        gapNanos - TICK_NANOS,
+        neighbors.size() < 2 ? 100 : computeMedian(neighbors, PeerMonitor::getLatePercent));
     evaluateSelf(storageBehind, resigning, neighbors);
     tickCount++;
     monitors.forEach((serverId, monitor) -> {
       if (monitor.isNeighbor() || tickCount % STATE_INTERVAL_TICKS == 1) {
-        sendProbe.accept(serverId, monitor.createProbe(now, state));
+        sendProbe.accept(serverId, monitor.createProbe(now, state, starvation.getLatePercent()));
       }
     });
   }
@@ -158,7 +162,7 @@ public final class FailureDetector {
     long reportCount = neighbors.stream().filter(peer -> peer.isReportingSlowRun(runId)).count();
     boolean slow = storageBehind || (reportCount >= 2 && 2 * reportCount >= neighbors.size());
     demoted = slow && !isHalfOrMore(neighbors, PeerMonitor::hasRecentlyReportedSlow);
-    backoff.recordTick(demoted);
+    backoff.recordTick(demoted || starvation.isStarved());
     if (backoff.isActive()) {
       extraLoadEndTick = tickCount + RETURN_TICK_COUNT;
     }
@@ -183,6 +187,25 @@ public final class FailureDetector {
   /** Returns whether this server is slow while most of its neighbors are not. */
   public boolean isDemoted() {
     return demoted;
+  }
+
+  /** Returns whether this server's ticks are late far more often than those of its neighbors. */
+  public boolean isStarved() {
+    return starvation.isStarved();
+  }
+
+  /**
+   * Returns whether the peer {@code serverId} would serve a partition much sooner than this one.
+   */
+  public boolean hasHeadroom(int serverId) {
+    PeerMonitor monitor = monitors.get(serverId);
+    return monitor != null
+        && !monitor.isImpaired()
+        && 2 * monitor.getLatePercent() <= starvation.getLatePercent();
+  }
+
+  public long countNeighbors() {
+    return monitors.values().stream().filter(PeerMonitor::isNeighbor).count();
   }
 
   /** Returns null for a peer that responds in time, and for this server. */

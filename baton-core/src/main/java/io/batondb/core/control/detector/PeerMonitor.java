@@ -56,13 +56,14 @@ final class PeerMonitor {
     return neighbor && lastProbe != null && suspicion != Suspicion.DISCONNECTED;
   }
 
-  Probe createProbe(Stamp stamp, Probe.State ownState) {
+  Probe createProbe(Stamp stamp, Probe.State ownState, int ownLatePercent) {
     return new Probe(
         stamp,
         lastProbe == null ? Stamp.NONE : lastProbe.stamp(),
         stamp.nanos() - receivedAtNanos,
         remainingSlowTicks > 0,
-        ownState);
+        ownState,
+        ownLatePercent);
   }
 
   /** A round trip that began before {@code resumedAtNanos} includes a pause of this server. */
@@ -159,6 +160,10 @@ final class PeerMonitor {
   boolean isReportingSlowRun(long runId) {
     Probe probe = findRecentProbe();
     return probe != null && probe.receiverSlow() && probe.echo().runId() == runId;
+  }
+
+  int getLatePercent() {
+    return lastProbe == null ? 0 : lastProbe.latePercent();
   }
 
   Probe.State getReportedState() {

@@ -33,6 +33,7 @@ public final class SuccessorRanking {
         .filter(serverId -> serverId != leaderId)
         .sorted(
             Comparator.comparing((Integer serverId) -> !isResponsive(serverId))
+                .thenComparing(serverId -> detector.getReportedState(serverId).isImpaired())
                 .thenComparing(serverId -> serverId != plan[partition]))
         .toList();
   }
