@@ -37,6 +37,7 @@ public record ControlContext(
     RoleStoreAudit storeAudit,
     Lease lease,
     AgreedClock clock,
+    PauseWindow pauseWindow,
     long generation)
     implements ServerScope {
   public static ControlContext create(
@@ -70,6 +71,7 @@ public record ControlContext(
             registration,
             storeAudit),
         new AgreedClock(self, scheduler, roleStore, metadata),
+        new PauseWindow(scheduler),
         registration.getIdentity().generation());
   }
 

@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a response from this server and from all others that are alive. Callers that arrive
- * during a round share the next one.
+ * during a round share the next one. No round starts in the {@link PauseWindow}.
  *
  * @param <T> the response of one server
  * @param <R> the result of a round
  */
 public final class PeerPoll<T extends Message, R> {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(20);
 
   /**
    * How many timeouts a round waits for a server that sends heartbeats. On a saturated link, a new
@@ -39,6 +40,7 @@ public final class PeerPoll<T extends Message, R> {
   private final Function<SortedMap<Integer, T>, R> combine;
   private List<Consumer<R>> waiters = new ArrayList<>();
   private @Nullable Round<T, R> round;
+  private boolean deferred;
 
   private record Round<T, R>(
       long id,
@@ -79,7 +81,20 @@ public final class PeerPoll<T extends Message, R> {
   }
 
   private void startRound() {
-    if (round != null || waiters.isEmpty()) {
+    if (round != null || waiters.isEmpty() || deferred) {
+      return;
+    }
+    if (context.pauseWindow().isOpen()) {
+      // A round costs every owner thread milliseconds, and this one far more.
+      deferred = true;
+      context
+          .scheduler()
+          .schedule(
+              DEFERRAL_INTERVAL,
+              () -> {
+                deferred = false;
+                startRound();
+              });
       return;
     }
     var next =

@@ -10,7 +10,6 @@ import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
-import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
@@ -157,9 +156,8 @@ public final class LeaderPolicy implements ProblemSource {
    * during its pause.
    */
   private void shedLeaderships() {
-    RoleRecord roles = context.metadata().getRoles();
-    boolean switching = roles.hasTransition(Transition.Kind.SWITCHOVER);
-    if (switching ? roles.getActive() == null : tickCount % SHED_INTERVAL_TICKS != 0) {
+    boolean switching = context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
+    if (context.pauseWindow().isOpen() || (!switching && tickCount % SHED_INTERVAL_TICKS != 0)) {
       return;
     }
     var movable = new ArrayList<>(listLeaders());
@@ -233,7 +231,9 @@ public final class LeaderPolicy implements ProblemSource {
    * leader would stall the drain.
    */
   private void balanceLeaders() {
-    boolean switching = context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
+    boolean switching =
+        context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)
+            || context.pauseWindow().isOpen();
     var returnable = new ArrayList<Replica>();
     for (Replica replica : listLeaders()) {
       if (isResigning()) {
