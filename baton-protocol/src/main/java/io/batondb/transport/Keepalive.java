@@ -7,7 +7,7 @@ import java.time.Duration;
  * Decides when one end of a connection sends a keepalive frame. Confined to the socket's loop.
  *
  * <p>The accepting end sends one if it has received bytes, or has chosen not to read, and has
- * written nothing since. Between servers, the dialing end sends one at every tick. Silence towards
+ * written nothing since. Between servers, the dialing end sends one at every tick, unless it has written in the last half tick. Silence towards
  * the dialing end therefore means that one of the two directions has stalled.
  */
 final class Keepalive {
@@ -17,6 +17,7 @@ final class Keepalive {
   private final int delayTicks;
   private boolean hasUnacknowledgedInput;
   private int pendingTicks;
+  private long writtenAtNanos = System.nanoTime() - TICK_INTERVAL.toNanos();
 
   Keepalive(Lane lane, boolean accepted) {
     this.accepted = accepted;
@@ -36,11 +37,16 @@ final class Keepalive {
   void recordWrite() {
     hasUnacknowledgedInput = false;
     pendingTicks = 0;
+    if (!accepted) {
+ writtenAtNanos = System.nanoTime();
+ }
   }
 
   /** Returns whether a keepalive is due at this tick. */
   boolean advanceTick(boolean readingSuspended) {
-    return (!accepted || hasUnacknowledgedInput || readingSuspended)
-        && ++pendingTicks >= delayTicks;
+    if (!accepted) {
+      return System.nanoTime() - writtenAtNanos >= TICK_INTERVAL.toNanos() / 2;
+    }
+    return (hasUnacknowledgedInput || readingSuspended) && ++pendingTicks >= delayTicks;
   }
 }

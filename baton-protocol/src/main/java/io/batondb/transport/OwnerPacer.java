@@ -23,7 +23,9 @@ final class OwnerPacer implements Loop.Pacer {
   private static final double MAX_BUSY_SHARE = 0.6;
 
   static final long MAX_INTERVAL_NANOS = Duration.ofMillis(24).toNanos();
-  private static final long MAX_CRITICAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  
+  /** A new Active has been lightly loaded, and new requests must leave it time for the held ones. */
+  private static final long MIN_CRITICAL_INTERVAL_NANOS = Duration.ofMillis(8).toNanos();
 
   /** A commit waits for about two cycles of the loop. */
   static final int CYCLES_PER_INTERVAL = 8;
@@ -81,9 +83,9 @@ final class OwnerPacer implements Loop.Pacer {
     if (!trials.isPacing() || busyShare < MIN_BUSY_SHARE) {
       return 0;
     }
-    return Math.min(
-        (long) (Math.pow(busyShare / MAX_BUSY_SHARE, 3) * MAX_INTERVAL_NANOS),
-        urgency == Urgency.CRITICAL ? MAX_CRITICAL_INTERVAL_NANOS : MAX_INTERVAL_NANOS);
+    return Math.max(
+        (long) (Math.pow(Math.min(1, busyShare / MAX_BUSY_SHARE), 3) * MAX_INTERVAL_NANOS),
+        urgency == Urgency.CRITICAL ? MIN_CRITICAL_INTERVAL_NANOS : 0);
   }
 
   /** The loop sleeps only when it would wait for its sockets, and delays no timer. */
@@ -93,7 +95,11 @@ final class OwnerPacer implements Loop.Pacer {
     cycleBusyNanos += busyNanos;
     long windowNanos = nowNanos - windowStartNanos;
     if (windowNanos >= PacingTrials.WINDOW_NANOS) {
-      trials.recordWindow(windowInputBytes.getAndSet(0) * 1e9 / windowNanos);
+      double inputRate = windowInputBytes.getAndSet(0) * 1e9 / windowNanos;
+      // A role change moves the input, whatever the interval.
+      if (urgency != Urgency.CRITICAL) {
+        trials.recordWindow(inputRate);
+      }
       busyShare += ((double) windowBusyNanos / windowNanos - busyShare) / SMOOTHING_WINDOW_COUNT;
       intervalNanos = computeIntervalNanos();
       windowBusyNanos = 0;

@@ -8,6 +8,6 @@ public enum Urgency {
   /** Each write waits for its own commit. */
   NORMAL,
 
-  /** All writes wait for a role change. */
+  /** All writes wait for the commits of a role change, and new requests are the least urgent work. */
   CRITICAL
 }

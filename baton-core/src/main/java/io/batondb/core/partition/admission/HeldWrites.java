@@ -78,6 +78,10 @@ final class HeldWrites {
     }
   }
 
+  int countReleasedWrites() {
+    return releasedWrites.size();
+  }
+
   boolean hasReleasedWrites() {
     return !releasedWrites.isEmpty();
   }
