@@ -7,8 +7,9 @@ import java.time.Duration;
  * Decides when one end of a connection sends a keepalive frame. Confined to the socket's loop.
  *
  * <p>The accepting end sends one if it has received bytes, or has chosen not to read, and has
- * written nothing since. Between servers, the dialing end sends one at every tick, unless it has written in the last half tick. Silence towards
- * the dialing end therefore means that one of the two directions has stalled.
+ * written nothing since. Between servers, the dialing end sends one at every tick, unless it has
+ * written in the last half tick. Silence towards the dialing end therefore means that one of the
+ * two directions has stalled.
  */
 final class Keepalive {
   static final Duration TICK_INTERVAL = Duration.ofMillis(500);
@@ -38,8 +39,8 @@ final class Keepalive {
     hasUnacknowledgedInput = false;
     pendingTicks = 0;
     if (!accepted) {
- writtenAtNanos = System.nanoTime();
- }
+      writtenAtNanos = System.nanoTime();
+    }
   }
 
   /** Returns whether a keepalive is due at this tick. */

@@ -23,8 +23,10 @@ final class OwnerPacer implements Loop.Pacer {
   private static final double MAX_BUSY_SHARE = 0.6;
 
   static final long MAX_INTERVAL_NANOS = Duration.ofMillis(24).toNanos();
-  
-  /** A new Active has been lightly loaded, and new requests must leave it time for the held ones. */
+
+  /**
+   * A new Active has been lightly loaded, and new requests must leave it time for the held ones.
+   */
   private static final long MIN_CRITICAL_INTERVAL_NANOS = Duration.ofMillis(8).toNanos();
 
   /** A commit waits for about two cycles of the loop. */

@@ -49,7 +49,6 @@ class OwnerPacerTest {
     assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isGreaterThan(normalNanos);
     pacer.setUrgency(Urgency.CRITICAL);
     assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isZero();
-    
   }
 
   @Test

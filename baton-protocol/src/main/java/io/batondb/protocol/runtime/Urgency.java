@@ -8,6 +8,8 @@ public enum Urgency {
   /** Each write waits for its own commit. */
   NORMAL,
 
-  /** All writes wait for the commits of a role change, and new requests are the least urgent work. */
+  /**
+   * All writes wait for the commits of a role change, and new requests are the least urgent work.
+   */
   CRITICAL
 }
