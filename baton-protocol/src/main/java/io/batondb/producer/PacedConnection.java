@@ -2,6 +2,7 @@ package io.batondb.producer;
 
 import io.batondb.protocol.Caller;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.runtime.Connection;
@@ -131,6 +132,11 @@ public class PacedConnection implements Connection {
   @Override
   public Caller getCaller() {
     return connection.getCaller();
+  }
+
+  @Override
+  public Release getPeerRelease() {
+    return connection.getPeerRelease();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.batondb.protocol;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 /** An immutable value that travels over a connection. */
 public interface Message {
   /**
@@ -7,5 +9,13 @@ public interface Message {
    */
   default int countPageBytes() {
     return 0;
+  }
+
+  /**
+   * Returns the feature with the highest level among this message's type and its present fields.
+   */
+  @JsonIgnore
+  default Feature getFeature() {
+    return Feature.BASE;
   }
 }

@@ -3,6 +3,7 @@ package io.batondb.transport;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.wire.MalformedRequestException;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The socket's side of a connection: it decodes frames for the owner and writes the owner's output.
- * Confined to its worker's loop, except for the counts of queued bytes and of reads.
+ * Confined to its worker's loop, except for the counts of queued bytes and of reads, and the peer's
+ * release.
  */
 final class FrameChannel extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameChannel.class);
@@ -55,6 +57,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong readCount = new AtomicLong();
   private @Nullable SocketChannel socket;
+  private volatile Release peerRelease = Release.CURRENT;
   private int writesInFlight;
   private boolean writingResponses;
   private boolean paused;
@@ -122,9 +125,14 @@ final class FrameChannel extends ByteToMessageDecoder {
     }
   }
 
-  /** Decodes what follows the peer's preface, which named {@code peerLane}. */
-  void startReading(SocketChannel newSocket, Lane peerLane) {
-    if (peerLane == Lane.STREAM) {
+  Release getPeerRelease() {
+    return peerRelease;
+  }
+
+  /** Decodes what follows the peer's {@code preface}. */
+  void startReading(SocketChannel newSocket, Preface preface) {
+    peerRelease = preface.release();
+    if (preface.lane() == Lane.STREAM) {
       Compression.addDecoder(newSocket.pipeline());
     }
     if (accepted) {

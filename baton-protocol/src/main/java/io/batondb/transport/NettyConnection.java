@@ -2,6 +2,7 @@ package io.batondb.transport;
 
 import io.batondb.protocol.Caller;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
@@ -106,6 +107,11 @@ final class NettyConnection implements Connection {
   @Override
   public Caller getCaller() {
     return caller;
+  }
+
+  @Override
+  public Release getPeerRelease() {
+    return channel.getPeerRelease();
   }
 
   @Override

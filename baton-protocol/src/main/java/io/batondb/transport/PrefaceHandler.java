@@ -1,6 +1,7 @@
 package io.batondb.transport;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.runtime.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -61,23 +62,23 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
     var input = (ByteBuf) message;
     received.writeBytes(input);
     input.release();
-    if (received.readerIndex() > 0 || !received.isReadable(Preface.SIZE)) {
+    if (received.readerIndex() > 0 || !Preface.isDecodable(received)) {
       return;
     }
     var socket = (SocketChannel) context.channel();
-    Lane lane;
+    Preface preface;
     Loop loop;
     try {
-      lane = Preface.decode(received);
-      loop = host.admitLane(lane);
+      preface = Preface.decode(received);
+      loop = host.admitLane(preface.lane());
     } catch (BatonException e) {
       // The refusal is sent on the CLIENT lane, which every peer can decode.
-      startFrames(context, Lane.CLIENT, e);
+      startFrames(context, new Preface(Lane.CLIENT, Release.CURRENT), e);
       return;
     }
 
     if (loop.inEventLoop()) {
-      startFrames(context, lane, null);
+      startFrames(context, preface, null);
       return;
     }
     // The end of the stream must not close the socket before its frames have been delivered.
@@ -88,16 +89,16 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
             loop.register(socket)
                 .addListener(registration -> {
                   if (registration.isSuccess()) {
-                    startFrames(context, lane, null);
+                    startFrames(context, preface, null);
                   }
                 }));
   }
 
   private void startFrames(
-      ChannelHandlerContext context, Lane lane, @Nullable BatonException refusal) {
+      ChannelHandlerContext context, Preface preface, @Nullable BatonException refusal) {
     var socket = (SocketChannel) context.channel();
-    FrameChannel channel = host.openChannel(lane);
-    channel.startReading(socket, lane);
+    FrameChannel channel = host.openChannel(preface.lane());
+    channel.startReading(socket, preface);
     socket.pipeline().remove(this);
     socket.flush();
     if (refusal != null) {

@@ -131,7 +131,7 @@ class FrameChannelTest {
       stream[Preface.SIZE + random.nextInt(stream.length - Preface.SIZE)] ^=
           (byte) (1 << random.nextInt(8));
       ByteBuf response = Unpooled.wrappedBuffer(exchangeBytes(stream, random, true));
-      assertThat(Preface.decode(response)).isEqualTo(lane);
+      assertThat(Preface.decode(response).lane()).isEqualTo(lane);
       for (int index = 0; response.isReadable(); index++) {
         Message message = FRAMES.decode(response, lane);
         if (message instanceof Failure) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.protocol.Address;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.message.DataRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Ping;
@@ -33,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -222,11 +224,12 @@ class NettyRuntimeTest {
   @ParameterizedTest
   @CsvSource({
     "474554202f20485454502f312e31, does not start with magic",
-    "4241544e00010000, protocolVersion=1 is not supported; expected protocolVersion=2",
-    "4241544e00020009, lane=9",
-    "4241544e00020000ffffffff00000000, length=4294967295 exceeds",
-    "4241544e000200020000000200000000ffff, checksum=0x00000000",
-    "4241544e000200000000000000000000, truncated typeId",
+    "4241544e00020000, protocolVersion=2 is not supported by version=",
+    "4241544e00030009RELEASE, lane=9",
+    "4241544e00030000NEWER, with featureLevels=98..99 have no common feature level",
+    "4241544e00030000RELEASEffffffff00000000, length=4294967295 exceeds",
+    "4241544e00030002RELEASE0000000200000000ffff, checksum=0x00000000",
+    "4241544e00030000RELEASE0000000000000000, truncated typeId",
   })
   void malformedInputGetsFailureAndClosesOnlyItsConnection(String hex, String expectedCause)
       throws Exception {
@@ -234,15 +237,42 @@ class NettyRuntimeTest {
     NettyRuntime runtime = createRuntime(0);
     var bystander = new Recorder();
     Connection connection = connect(runtime, address, Lane.CLIENT, bystander, unused -> {});
+    String version = "39" + "00".repeat(35);
     try (Socket socket = openSocket()) {
-      socket.getOutputStream().write(ByteBufUtil.decodeHexDump(hex));
+      socket
+          .getOutputStream()
+          .write(
+              ByteBufUtil.decodeHexDump(
+                  hex.replace("RELEASE", "00010063" + version)
+                      .replace("NEWER", "00620063" + version)));
       ByteBuf response = Unpooled.wrappedBuffer(socket.getInputStream().readAllBytes());
-      Lane lane = Preface.decode(response);
+      Lane lane = Preface.decode(response).lane();
       assertThat(((Failure) new FrameCodec(CODEC).decode(response, lane)).message())
           .contains(expectedCause);
     }
     runtime.getScheduler().execute(() -> connection.send(new Ping()));
     assertThat(bystander.takeEvent()).isEqualTo(new Ping());
+  }
+
+  @Test
+  void listenerLearnsTheReleaseOfAnAdjacentPeer() throws Exception {
+    var next = new Release("next", Release.CURRENT.maxLevel(), Release.CURRENT.maxLevel() + 1);
+    var peerRelease = new CompletableFuture<Release>();
+    createRuntime(1)
+        .listen(
+            address,
+            new Recorder(
+                (connection, message) -> peerRelease.complete(connection.getPeerRelease())));
+    ByteBuf request = new Preface(Lane.CLIENT, next).encode();
+    new FrameCodec(CODEC).encode(new Ping(), request);
+    try (Socket socket = openSocket()) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(request));
+      assertThat(peerRelease.get(1, TimeUnit.MINUTES)).isEqualTo(next);
+      assertThat(
+              Preface.decode(
+                  Unpooled.wrappedBuffer(socket.getInputStream().readNBytes(Preface.SIZE))))
+          .isEqualTo(new Preface(Lane.CLIENT, Release.CURRENT));
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.batondb.server;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Feature;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.storage.files.FileTrees;
@@ -38,23 +40,51 @@ final class DataDirectory {
   private static final String IDENTITY_FILE = "identity.json";
   private static final String TEMPORARY_FILE = IDENTITY_FILE + ".tmp";
   private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
-  /** {@code pairId} is null while the directory belongs to no pair. */
-  record Identity(int formatVersion, @Nullable String pairId, String serverName, long checksum) {
-    static Identity create(int formatVersion, @Nullable String pairId, String serverName) {
+  /**
+   * The content of the identity file.
+   *
+   * @param pairId null while the directory belongs to no pair
+   * @param featureLevel the highest level whose formats the directory may hold; 0 before format 3
+   * @param writtenBy the version of the release that has written the file; null before format 3
+   */
+  record Identity(
+      int formatVersion,
+      @Nullable String pairId,
+      String serverName,
+      int featureLevel,
+      @Nullable String writtenBy,
+      long checksum) {
+    static Identity create(
+        int formatVersion,
+        @Nullable String pairId,
+        String serverName,
+        int featureLevel,
+        @Nullable String writtenBy) {
+      String content =
+          formatVersion
+              + "/"
+              + pairId
+              + "/"
+              + serverName
+              + (formatVersion < 3 ? "" : "/" + featureLevel + "/" + writtenBy);
       var checksum = new CRC32C();
-      checksum.update(
-          (formatVersion + "/" + pairId + "/" + serverName).getBytes(StandardCharsets.UTF_8));
-      return new Identity(formatVersion, pairId, serverName, checksum.getValue());
+      checksum.update(content.getBytes(StandardCharsets.UTF_8));
+      return new Identity(
+          formatVersion, pairId, serverName, featureLevel, writtenBy, checksum.getValue());
     }
   }
 
   private final Path path;
   private final String serverName;
+  private final Release release;
   private @Nullable String pairId;
+  private int featureLevel;
 
-  private DataDirectory(Path path, String serverName) {
+  private DataDirectory(Path path, String serverName, Release release) {
+    this.release = release;
+    featureLevel = release.minLevel();
     this.path = path;
     this.serverName = serverName;
   }
@@ -65,7 +95,12 @@ final class DataDirectory {
    * @throws BatonException if it holds anything but the data of {@code serverName}
    */
   static DataDirectory open(Path path, String serverName) throws IOException {
-    var directory = new DataDirectory(Files.createDirectories(path).toAbsolutePath(), serverName);
+    return open(path, serverName, Release.CURRENT);
+  }
+
+  static DataDirectory open(Path path, String serverName, Release release) throws IOException {
+    var directory =
+        new DataDirectory(Files.createDirectories(path).toAbsolutePath(), serverName, release);
     if (Files.exists(path.resolve(IDENTITY_FILE))) {
       directory.readIdentity();
       for (Path store : directory.listStoreDirectories()) {
@@ -108,6 +143,20 @@ final class DataDirectory {
           "name=%s is not one of the pair's servers %s", serverName, names);
     }
     pairId = topology.pairId();
+    updateIdentity();
+  }
+
+  /**
+   * Must precede the first write in a format of {@code level}, which older releases then refuse.
+   */
+  void raiseFeatureLevel(int level) {
+    if (level > featureLevel) {
+      featureLevel = level;
+      updateIdentity();
+    }
+  }
+
+  private void updateIdentity() {
     try {
       writeIdentity();
     } catch (IOException e) {
@@ -142,14 +191,24 @@ final class DataDirectory {
     }
     if (identity.formatVersion() < 1 || identity.formatVersion() > FORMAT_VERSION) {
       throw BatonException.invalid(
-          "file=%s has formatVersion=%d; expected 1 to %d",
-          file, identity.formatVersion(), FORMAT_VERSION);
+          "file=%s has formatVersion=%d; expected 1 to %d in %s",
+          file, identity.formatVersion(), FORMAT_VERSION, release.describe());
     }
     if (!identity.equals(
-        Identity.create(identity.formatVersion(), identity.pairId(), identity.serverName()))) {
+        Identity.create(
+            identity.formatVersion(),
+            identity.pairId(),
+            identity.serverName(),
+            identity.featureLevel(),
+            identity.writtenBy()))) {
       replaceDamagedIdentity("checksum=" + identity.checksum() + " does not match the content");
       return;
     }
+    featureLevel = Math.max(identity.featureLevel(), Feature.BASE.level());
+    release.requireLevel(
+        featureLevel,
+        "dataDirectory=%s of version=%s"
+            .formatted(path, Objects.requireNonNullElse(identity.writtenBy(), "0.2.0 or earlier")));
     pairId = identity.pairId();
     if (pairId != null && !identity.serverName().equals(serverName)) {
       throw BatonException.invalid(
@@ -258,7 +317,9 @@ final class DataDirectory {
     Path temporary =
         Files.write(
             path.resolve(TEMPORARY_FILE),
-            Json.encode(Identity.create(FORMAT_VERSION, pairId, serverName)));
+            Json.encode(
+                Identity.create(
+                    FORMAT_VERSION, pairId, serverName, featureLevel, release.version())));
     FileTrees.syncPath(temporary);
     Files.move(temporary, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
     FileTrees.syncPath(path);

@@ -144,6 +144,7 @@ final class ServerInstance implements Disk {
     var created = new Node(config.name(), settings, environment);
     created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
+    created.addViewListener(view -> directory.raiseFeatureLevel(view.catalog().featureLevel()));
     created.addViewListener(view -> prepareSwitchovers(view, log));
     created.addViewListener(
         view -> gatewayRuntime.getScheduler().execute(() -> gateway.setServerView(view)));

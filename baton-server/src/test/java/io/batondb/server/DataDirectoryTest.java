@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.control.topology.Placement;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.server.config.RoleStoreAccess;
@@ -70,21 +71,23 @@ class DataDirectoryTest {
     try (Stream<Path> files = Files.walk(directory.resolve("set-aside"))) {
       assertThat(files.filter(Files::isRegularFile)).hasSize(4);
     }
-    Files.writeString(file, identity.replace("\"formatVersion\":2", "\"formatVersion\":3"));
+    Files.writeString(file, identity.replace("\"formatVersion\":3", "\"formatVersion\":4"));
     assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))
-        .hasMessageContainingAll("formatVersion=3", "expected 1 to 2");
+        .hasMessageContainingAll("formatVersion=4", "expected 1 to 3");
   }
 
   @Test
   void directoryOfAnEarlierReleaseGetsAVersionThatThisReleaseAloneOpens() throws Exception {
     Path file = directory.resolve("identity.json");
-    Files.write(file, Json.encode(DataDirectory.Identity.create(1, "pair", "east-1")));
+    Files.write(file, Json.encode(DataDirectory.Identity.create(1, "pair", "east-1", 0, null)));
     Path rows = Files.createDirectory(directory.resolve("rows"));
 
     DataDirectory.open(directory, "east-1");
 
     assertThat(file)
-        .hasBinaryContent(Json.encode(DataDirectory.Identity.create(2, "pair", "east-1")));
+        .hasBinaryContent(
+            Json.encode(
+                DataDirectory.Identity.create(3, "pair", "east-1", 1, Release.CURRENT.version())));
     assertThat(rows).exists();
   }
 
@@ -130,5 +133,26 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> BatonServer.start(config, false))
         .hasMessageContainingAll("address=0.0.0.0:13001", "--insecure");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void releaseCanGoBackUntilTheLevelIsRaised() throws Exception {
+    var first = new Release("1.0", 1, 1);
+    var second = new Release("2.0", 1, 2);
+    var third = new Release("3.0", 2, 3);
+    DataDirectory.open(directory, "east-1", first).claimForPair(createTopology("pair"));
+    DataDirectory.open(directory, "east-1", second).raiseFeatureLevel(1);
+    DataDirectory.open(directory, "east-1", first);
+    assertThatThrownBy(() -> DataDirectory.open(directory, "east-1", third))
+        .hasMessageContainingAll(
+            "version=1.0 has featureLevel=1", "3.0", "featureLevels=2..3", "first upgrade");
+
+    DataDirectory.open(directory, "east-1", second).raiseFeatureLevel(2);
+
+    assertThatThrownBy(() -> DataDirectory.open(directory, "east-1", first))
+        .hasMessageContainingAll(
+            "version=2.0 has featureLevel=2", "1.0", "featureLevels=1..1", "cannot be undone");
+    DataDirectory.open(directory, "east-1", third);
+    assertThat(directory.resolve("set-aside")).doesNotExist();
   }
 }

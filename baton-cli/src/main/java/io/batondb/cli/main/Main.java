@@ -16,6 +16,7 @@ import io.batondb.cli.admin.RepairTimeCommand;
 import io.batondb.cli.admin.StatusCommand;
 import io.batondb.cli.admin.SwitchoverCommand;
 import io.batondb.cli.admin.TableCommand;
+import io.batondb.cli.admin.UpgradeCommand;
 import io.batondb.cli.certs.CertsCommand;
 import io.batondb.cli.data.DeleteCommand;
 import io.batondb.cli.data.ExportCommand;
@@ -57,6 +58,7 @@ public final class Main {
           AcceptTimeCommand.class,
           RepairTimeCommand.class,
           NodeCommand.class,
+          UpgradeCommand.class,
           TableCommand.class,
           PutCommand.class,
           GetCommand.class,

@@ -1,6 +1,7 @@
 package io.batondb.core.message;
 
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
@@ -266,8 +267,8 @@ public sealed interface PeerMessage extends Message {
       long requestId, DefinitionVersions versions, List<Integer> unresponsiveServerIds)
       implements PeerMessage {}
 
-  /** Asks, in an envelope, for the time of a link's target. */
-  record ClockRequest() implements PeerMessage {}
+  /** Asks, in an envelope, for the time of a link's target, and names the sender. */
+  record ClockRequest(String server, Release release) implements PeerMessage {}
 
   /** The response to a {@link ClockRequest}. */
   record ClockResponse(ClockStamp stamp) implements PeerMessage {}

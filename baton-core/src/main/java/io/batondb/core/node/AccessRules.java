@@ -65,6 +65,7 @@ final class AccessRules {
           AdminRequest.GetStatus _,
           AdminRequest.PredictPause _,
           AdminRequest.GetLinks _,
+          AdminRequest.GetUpgradeStatus _,
           AdminRequest.AwaitTransition _,
           AdminRequest.GetLossReport _ ->
           Permission.MONITOR;
@@ -94,6 +95,7 @@ final class AccessRules {
           AdminRequest.RestoreRoleStore _,
           AdminRequest.SetFailoverPolicy _,
           AdminRequest.AcceptTime _,
+          AdminRequest.FinalizeUpgrade _,
           AdminRequest.AddServer _,
           AdminRequest.DrainServer _,
           AdminRequest.SetServerAddress _,

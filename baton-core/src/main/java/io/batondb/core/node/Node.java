@@ -8,7 +8,9 @@ import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.disk.StartGuard;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.metadata.ReleaseRegistration;
 import io.batondb.core.control.metadata.SavedDocuments;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.status.WriteHealth;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
@@ -18,7 +20,9 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Feature;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Envelope;
@@ -81,6 +85,11 @@ public final class Node implements ConnectionListener {
     metadata.addListener(listener);
   }
 
+  /** Makes this server run as {@code release}, before {@link #start}. */
+  public void setRelease(Release release) {
+    metadata.setRelease(release);
+  }
+
   /** Sets the copies of the previous run, before {@link #start}. */
   public void setSavedDocuments(SavedDocuments documents) {
     savedDocuments = documents;
@@ -124,12 +133,17 @@ public final class Node implements ConnectionListener {
               self,
               environment.toControlEnvironment(),
               metadata,
-              registration ->
-                  savedDocuments.offerTo(
-                      metadata, environment.roleStore(), () -> startRunning(self, registration)));
+              registration -> registerRelease(self, registration));
       startGuard = diskCheck.getGuard();
       diskCheck.start();
     }
+  }
+
+  private void registerRelease(ServerInfo self, DiskRegistration registration) {
+    RoleStore store = environment.roleStore();
+    new ReleaseRegistration(self.id(), environment.scheduler(), store, metadata)
+        .start(
+            () -> savedDocuments.offerTo(metadata, store, () -> startRunning(self, registration)));
   }
 
   private void startRunning(ServerInfo self, DiskRegistration registration) {
@@ -282,7 +296,9 @@ public final class Node implements ConnectionListener {
                 subscriptions.watchRoute(connection, body);
               }
               send.accept(
-                  subscriptions.getCatalogFeed().prepareResponse(connection, body, response));
+                  subscriptions
+                      .getCatalogFeed()
+                      .prepareResponse(connection, body, limitToPeer(connection, response)));
               // After a success, so that the client does not send the request again.
               subscriptions.sendRouteChanges(connection);
             },
@@ -290,6 +306,22 @@ public final class Node implements ConnectionListener {
     return body instanceof PartitionRequest && !(body instanceof WriteRequest)
         ? responseBudget.limitResponder(connection, responder)
         : responder;
+  }
+
+  /** Returns {@code response}, or a failure if the caller's release cannot decode it. */
+  private Message limitToPeer(Connection connection, Message response) {
+    Feature feature = response.getFeature();
+    Release peer = connection.getPeerRelease();
+    return feature.isActiveAt(metadata.getRelease().negotiateLevel(peer))
+        ? response
+        : new Failure(
+            ErrorCode.CONFLICT,
+            "the response needs featureLevel=%d for %s, but the caller has %s; upgrade it to the server's %s"
+                .formatted(
+                    feature.level(),
+                    feature.name(),
+                    peer.describe(),
+                    metadata.getRelease().describe()));
   }
 
   private void handleRequest(Message request, Responder responder) {
@@ -310,6 +342,7 @@ public final class Node implements ConnectionListener {
                 .anyMatch(peer -> peer.serverId() == query.server().id());
         responder.respond(running.handleDiskQuery(query, connected));
       } else {
+        request.getFeature().requireActiveAt(metadata.getCatalog().featureLevel());
         running.handleRequest(request, responder);
       }
     } catch (BatonException exception) {

@@ -102,6 +102,7 @@ final class RunningNode {
   private final ChangeBarrier changeBarrier;
   private final AdminService adminService;
   private final RecoveryService recovery;
+  private final LinkedReleases linkedReleases;
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
   private final HealthLog healthLog;
@@ -152,6 +153,8 @@ final class RunningNode {
     problemSources.add(restartGuard);
     problemSources.add(context.storeAudit());
     problemSources.add(peers);
+    linkedReleases = new LinkedReleases(context, shard.getRouterPool());
+    problemSources.add(linkedReleases);
     problemSources.add(new CertificateCheck(self, environment.transport()));
     observer = new ServerObserver(context, shardContext, shard);
     leaderPolicy =
@@ -294,8 +297,10 @@ final class RunningNode {
     switch (request) {
       case PartitionRequest partitionRequest -> shard.handleRequest(partitionRequest, responder);
 
-      case PeerMessage.ClockRequest _ ->
-          responder.respond(new PeerMessage.ClockResponse(context.clock().createStamp()));
+      case PeerMessage.ClockRequest probe -> {
+        linkedReleases.recordSource(probe);
+        responder.respond(new PeerMessage.ClockResponse(context.clock().createStamp()));
+      }
       case LeaseRequest _ -> responder.respond(describeLease());
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
       default ->
@@ -456,6 +461,7 @@ final class RunningNode {
         context.getCluster(),
         context.metadata().getRoles(),
         context.metadata().getTopology(),
+        context.metadata().getCatalog().featureLevel(),
         status,
         createReport(0),
         requests.copyCounters(),

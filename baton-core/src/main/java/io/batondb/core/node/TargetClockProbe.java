@@ -20,7 +20,7 @@ public final class TargetClockProbe {
       Router router = routers.getTarget(link).getRouter();
       router.call(
           Destination.ANY_SERVER,
-          new PeerMessage.ClockRequest(),
+          new PeerMessage.ClockRequest(context.self().name(), context.metadata().getRelease()),
           PeerMessage.ClockResponse.class,
           router.computeDeadline(TIMEOUT),
           response ->

@@ -59,6 +59,8 @@ public record Problem(
 
     /** A server's certificate has expired, so it makes and accepts no new connection. */
     CERTIFICATE_EXPIRED(Action.PROMOTION),
+    /** A linked cluster is not ready for the feature level that a server supports. */
+    LINKED_CLUSTER_BEHIND,
 
     /** A partition's leader has no lease. */
     NO_LEASE(Action.WRITE),

@@ -14,6 +14,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.cluster.UpgradeStatus;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
@@ -237,6 +238,15 @@ public sealed interface AdminRequest extends Message {
    */
   record RoleStorePlan(boolean needed, List<String> blockers, boolean restored)
       implements Message {}
+
+  /** Returns the {@link UpgradeStatus}. */
+  record GetUpgradeStatus() implements Query {}
+
+  /**
+   * Raises the pair's feature level to {@code level}, unless it has been reached, and returns the
+   * {@link UpgradeStatus}. CONFLICT if a server or a linked cluster is not ready for it.
+   */
+  record FinalizeUpgrade(int level) implements AdminRequest {}
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements Change {}

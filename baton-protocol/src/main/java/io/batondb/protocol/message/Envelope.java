@@ -1,5 +1,6 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Feature;
 import io.batondb.protocol.Message;
 
 /**
@@ -13,5 +14,10 @@ public record Envelope(long requestId, Message body) implements Message {
   @Override
   public int countPageBytes() {
     return body.countPageBytes();
+  }
+
+  @Override
+  public Feature getFeature() {
+    return body.getFeature();
   }
 }

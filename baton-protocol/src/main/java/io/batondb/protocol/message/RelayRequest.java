@@ -1,5 +1,7 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Feature;
+
 /**
  * Asks a replica to forward {@code request} to the partition's leader, and to return the leader's
  * response. It needs the permission of {@code request}.
@@ -10,6 +12,11 @@ package io.batondb.protocol.message;
  */
 public record RelayRequest(boolean hedged, boolean direct, Relayable request)
     implements DataRequest {
+  @Override
+  public Feature getFeature() {
+    return request.getFeature();
+  }
+
   /** A request that is safe to duplicate, and that depends on no state of its connection. */
   public sealed interface Relayable extends PartitionRequest
       permits WriteRequest, ReadRequest, CursorRequest {

@@ -2,6 +2,7 @@ package io.batondb.protocol.runtime;
 
 import io.batondb.protocol.Caller;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 
 /**
  * An ordered, bidirectional message channel. Closing it may lose any suffix of the messages in each
@@ -35,6 +36,11 @@ public interface Connection {
    * Returns who has opened an accepted connection, and {@link Caller#ANONYMOUS} for a dialed one.
    */
   Caller getCaller();
+
+  /** Returns the release of the other side. It is known once a message has arrived from there. */
+  default Release getPeerRelease() {
+    return Release.CURRENT;
+  }
 
   /**
    * Sends what is queued, without waiting for the peer, and closes. The listener gets {@code

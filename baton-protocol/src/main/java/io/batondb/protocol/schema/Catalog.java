@@ -3,6 +3,7 @@ package io.batondb.protocol.schema;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Feature;
 import io.batondb.protocol.PairDocument;
 import io.batondb.protocol.Unmodifiable;
 import java.util.List;
@@ -13,11 +14,25 @@ import org.jspecify.annotations.Nullable;
  * The tables of a pair. Both clusters share it.
  *
  * @param version the role store's version of this document
+ * @param featureLevel the level up to which formats may be written in the pair
  */
-public record Catalog(String pairId, long version, int nextTableId, List<Table> tables)
+public record Catalog(
+    String pairId, long version, int nextTableId, List<Table> tables, int featureLevel)
     implements PairDocument {
   public Catalog {
     tables = Unmodifiable.copyList(tables);
+    // The documents of releases up to 39e52b9 have no level.
+    featureLevel = Math.max(featureLevel, Feature.BASE.level());
+  }
+
+  /** Creates a catalog of the first feature level. */
+  public Catalog(String pairId, long version, int nextTableId, List<Table> tables) {
+    this(pairId, version, nextTableId, tables, Feature.BASE.level());
+  }
+
+  /** Returns the next version, at {@code level}. */
+  public Catalog withFeatureLevel(int level) {
+    return new Catalog(pairId, version + 1, nextTableId, tables, level);
   }
 
   public @Nullable Table findTable(String name) {

@@ -15,7 +15,8 @@ public record CatalogDelta(
     int nextTableId,
     List<Table> createdTables,
     List<AddedColumns> addedColumns,
-    List<Integer> droppedTableIds)
+    List<Integer> droppedTableIds,
+    int featureLevel)
     implements PairDocument {
 
   /** The columns of a table from {@code firstIndex} on. */
@@ -66,7 +67,8 @@ public record CatalogDelta(
         next.nextTableId(),
         createdTables,
         addedColumns,
-        droppedTableIds);
+        droppedTableIds,
+        next.featureLevel());
   }
 
   public boolean appliesTo(long catalogVersion) {
@@ -80,7 +82,7 @@ public record CatalogDelta(
     createdTables.forEach(table -> tables.put(table.id(), table));
     addedColumns.forEach(
         added -> tables.computeIfPresent(added.tableId(), (id, table) -> added.applyTo(table)));
-    return new Catalog(pairId, version, nextTableId, List.copyOf(tables.values()));
+    return new Catalog(pairId, version, nextTableId, List.copyOf(tables.values()), featureLevel);
   }
 
   private static Map<Integer, Table> indexTables(Catalog catalog) {

@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.UpgradeStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.CheckpointPage;
@@ -186,6 +187,9 @@ final class ClientFormats {
         .addJson(96, RecoveryPlan.class)
         .addJson(97, AdminRequest.RestoreRoleStore.class)
         .addJson(98, AdminRequest.RoleStorePlan.class)
+        .addJson(80, AdminRequest.GetUpgradeStatus.class)
+        .addJson(81, AdminRequest.FinalizeUpgrade.class)
+        .addJson(82, UpgradeStatus.class)
         .addJson(77, AdminRequest.GetChangeVersion.class)
         .addJson(78, AdminRequest.GuardedChange.class)
         .addJson(79, AdminRequest.ChangeVersion.class)

@@ -3,6 +3,7 @@ package io.batondb.protocol.wire;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.message.DataRequest;
 import io.batondb.protocol.message.Envelope;
 import io.netty.buffer.ByteBuf;
@@ -95,7 +96,8 @@ public final class MessageCodec {
   private Message decodeBody(int id, ByteBuf buffer, int maxControlBytes) {
     Format<?> format = formatsById.get(id);
     if (format == null) {
-      throw BatonException.invalid("unexpected message typeId=%d", id);
+      throw BatonException.invalid(
+          "unexpected message typeId=%d for a receiver of %s", id, Release.CURRENT.describe());
     }
     if (buffer.readableBytes() > maxControlBytes
         && !DataRequest.class.isAssignableFrom(format.type())) {

@@ -1,6 +1,7 @@
 package io.batondb.protocol.wire;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Release;
 import io.netty.buffer.ByteBuf;
 
 /** Unsigned LEB128 numbers, and signed ones in zigzag order. Readers throw on malformed input. */
@@ -53,7 +54,9 @@ public final class Varints {
   public static int readFlags(ByteBuf buffer, int knownFlags) {
     int flags = readInt(buffer);
     if ((flags & ~knownFlags) != 0) {
-      throw BatonException.invalid("flags=0x%x has bits beyond knownFlags=0x%x", flags, knownFlags);
+      throw BatonException.invalid(
+          "flags=0x%x has bits beyond knownFlags=0x%x of %s",
+          flags, knownFlags, Release.CURRENT.describe());
     }
     return flags;
   }

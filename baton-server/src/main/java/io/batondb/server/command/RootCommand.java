@@ -1,11 +1,11 @@
 package io.batondb.server.command;
 
+import io.batondb.protocol.Release;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,11 +33,12 @@ public final class RootCommand {
 
   public static CommandLine createCommandLine(List<Class<?>> subcommands) {
     var commandLine = new CommandLine(new RootCommand());
-    // Classes that are not in a jar have no manifest.
-    String version = RootCommand.class.getPackage().getImplementationVersion();
     commandLine
         .getCommandSpec()
-        .version("BatonDB " + Objects.requireNonNullElse(version, "(unpackaged)"));
+        .version(
+            "BatonDB " + Release.CURRENT.version(),
+            "Feature levels %d to %d"
+                .formatted(Release.CURRENT.minLevel(), Release.CURRENT.maxLevel()));
     subcommands.forEach(commandLine::addSubcommand);
     return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }

@@ -4,6 +4,7 @@ import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.core.node.metrics.RequestCounters;
 import io.batondb.core.node.metrics.RequestKind;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Readiness;
@@ -56,6 +57,13 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
           "role",
           role.toString());
     }
+    families.addGauge("feature_level", "The pair's feature level.", node.featureLevel());
+    families.addGauge(
+        "max_feature_level",
+        "The highest feature level that this server's version supports.",
+        Release.CURRENT.maxLevel(),
+        "version",
+        Release.CURRENT.version());
     families.addGauge("epoch", "The epoch of this server's role record.", (double) roles.epoch());
     for (Transition.Kind kind : Transition.Kind.values()) {
       families.addFlag(

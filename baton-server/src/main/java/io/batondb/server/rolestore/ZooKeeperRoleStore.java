@@ -95,6 +95,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   private final List<MemberProbe> probes;
   private final Map<String, MemberSession> candidates = new HashMap<>();
   private final List<Watch> watches = new ArrayList<>();
+  private final UnknownFields unknownFields = new UnknownFields();
   private final Set<String> finalPaths = new HashSet<>();
 
   /** All were sent on {@link #active} if there is one, and none was sent otherwise. */
@@ -154,7 +155,8 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
 
   @Override
   public void watch(String path, Consumer<Document> listener) {
-    var watch = new Watch(path, listener);
+    Consumer<Document> recorder = unknownFields::recordDocument;
+    var watch = new Watch(path, recorder.andThen(listener));
     watches.add(watch);
     MemberSession session = active;
     if (session != null && listed) {
@@ -173,7 +175,10 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
         new Request<Optional<Document>>(
             (session, onResult) ->
                 session.readDocument(path, document -> onResult.accept(Optional.of(document))),
-            document -> onRead.accept(document.orElse(null)),
+            document -> {
+              document.ifPresent(unknownFields::recordDocument);
+              onRead.accept(document.orElse(null));
+            },
             Optional.empty()));
   }
 
@@ -182,7 +187,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     if (operations.isEmpty()) {
       throw new IllegalArgumentException("operations must not be empty");
     }
-    List<Operation> copy = DocumentCompression.compressIfNeeded(List.copyOf(operations));
+    List<Operation> copy =
+        DocumentCompression.compressIfNeeded(
+            operations.stream().map(unknownFields::addFields).toList());
     long byteCount = DocumentCompression.countBytes(copy);
     if (byteCount > DocumentCompression.MAX_TRANSACTION_BYTES) {
       LOGGER.error(

@@ -17,6 +17,7 @@ import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.ForkResolver;
 import io.batondb.verification.simulation.operator.RandomOperator;
+import io.batondb.verification.simulation.operator.RandomUpgrade;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.LoadOrderWorkload;
@@ -43,6 +44,9 @@ public final class RandomScenario {
    * seed, including the regression seeds.
    */
   private static final int FLUSH_BACKLOG_SEED_DIVISOR = 9;
+
+  /** The seeds with the remainder 1 mix two releases, unless they have accidents. */
+  private static final int UPGRADE_SEED_DIVISOR = 5;
 
   /** Seeds from here on have client churn. It would change the schedule of the regression seeds. */
   static final long FIRST_CHURN_SEED = 1_000_000_000;
@@ -126,9 +130,20 @@ public final class RandomScenario {
     if (!accidents.isEmpty()) {
       new ForkResolver(simulation.getDeployment(), simulation.getHistory()).start();
     }
+    RandomUpgrade upgrade =
+        seed % UPGRADE_SEED_DIVISOR == 1 && accidents.isEmpty()
+            ? new RandomUpgrade(simulation.getOperator(), simulation.getDeployment())
+            : null;
+    if (upgrade != null) {
+      upgrade.start();
+    }
     operator.start();
     faults.start();
     simulation.runFor(FAULT_PHASE);
+
+    if (upgrade != null) {
+      upgrade.stop();
+    }
 
     operator.stop();
     faults.stop();

@@ -53,8 +53,9 @@ import tools.jackson.databind.JsonNode;
 @Tag("process")
 final class TlsTest {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
-  private static final String CLIENT_PREFACE = "BATN\0\2\0\0";
-  private static final String RAFT_PREFACE = "BATN\0\2\0\2";
+  private static final String RELEASE = "\0\1\0\1" + "\0".repeat(36);
+  private static final String CLIENT_PREFACE = "BATN\0\3\0\0" + RELEASE;
+  private static final String RAFT_PREFACE = "BATN\0\3\0\2" + RELEASE;
 
   private static TlsDeployment deployment;
   private static CommandRunner commands;
@@ -439,7 +440,9 @@ final class TlsTest {
     try (SSLSocket socket =
         deployment.createProbe(Credential.read(directory)).connect(server.address())) {
       assertThat(TlsProbe.exchangeText(socket, CLIENT_PREFACE))
-          .isEqualTo(CLIENT_PREFACE + encodeKeepalive());
+          .startsWith("BATN\0\3\0\0")
+          .endsWith(encodeKeepalive())
+          .hasSameSizeAs(CLIENT_PREFACE + encodeKeepalive());
     }
     assertThat(Instant.now()).isAfter(expiry.minusSeconds(1));
   }

@@ -28,6 +28,7 @@ public final class AdminService {
   private final TransitionRequests transitions;
   private final ChangeBarrier barrier;
   private final LoadRequests loads;
+  private final UpgradeRequests upgrades;
   private final RecoveryService recovery;
   private int pendingCount;
 
@@ -43,6 +44,7 @@ public final class AdminService {
     this.transitions = transitions;
     this.barrier = barrier;
     loads = new LoadRequests(context, barrier);
+    upgrades = new UpgradeRequests(context, statusCollector, barrier);
   }
 
   public ResourceUsage getUsage() {
@@ -101,6 +103,8 @@ public final class AdminService {
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
       case AdminRequest.CancelLoad cancel -> loads.cancelLoad(cancel, responder);
       case AdminRequest.RepairLoads _ -> loads.repairLoads(responder);
+      case AdminRequest.GetUpgradeStatus _ -> upgrades.respondWithStatus(responder);
+      case AdminRequest.FinalizeUpgrade upgrade -> upgrades.raiseLevel(upgrade.level(), responder);
       case AdminRequest.GetChangeVersion get ->
           responder.respond(
               new AdminRequest.ChangeVersion(

@@ -75,7 +75,13 @@ final class CatalogChanges {
   }
 
   private static Catalog createNext(Catalog catalog, int nextTableId, Stream<Table> tables) {
-    var next = new Catalog(catalog.pairId(), catalog.version() + 1, nextTableId, tables.toList());
+    var next =
+        new Catalog(
+            catalog.pairId(),
+            catalog.version() + 1,
+            nextTableId,
+            tables.toList(),
+            catalog.featureLevel());
     int byteCount = Json.encode(next).length;
     if (byteCount > Limits.MAX_CATALOG_BYTES) {
       throw new BatonException(

@@ -144,8 +144,11 @@ public final class DocumentPruner {
       IntStream.rangeClosed(lastPrunedServerId + 1, topology.lastServerId())
           .filter(id -> topology.findServer(id) == null)
           .findFirst()
-          .ifPresent(
-              id -> deleteDocument(Documents.getServerPath(id), () -> lastPrunedServerId = id));
+          .ifPresent(id ->
+              deleteDocument(
+                  Documents.getReleasePath(id),
+                  () ->
+                      deleteDocument(Documents.getServerPath(id), () -> lastPrunedServerId = id)));
     }
   }
 

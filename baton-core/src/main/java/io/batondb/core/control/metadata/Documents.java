@@ -4,6 +4,7 @@ import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.topology.Placement;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.Role;
@@ -76,7 +77,7 @@ public final class Documents {
                 0,
                 false)),
         put(TOPOLOGY, 0, topology),
-        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),
+        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of(), Release.CURRENT.maxLevel())),
         put(LINKS, 0, new InboundLinks(pairId, 1, List.of(), List.of())),
         put(FORMAT, 0, DocumentFormat.CURRENT));
   }
@@ -87,7 +88,7 @@ public final class Documents {
   }
 
   public static RoleStore.Put put(String path, long expectedVersion, Object document) {
-    return new RoleStore.Put(path, expectedVersion, Json.encode(document));
+    return new RoleStore.Put(path, expectedVersion, Json.encode(document), document);
   }
 
   public static String getLoadPath(int tableId, String loadId) {
@@ -104,5 +105,9 @@ public final class Documents {
 
   public static String getServerPath(int serverId) {
     return "servers/" + serverId;
+  }
+
+  public static String getReleasePath(int serverId) {
+    return "releases/" + serverId;
   }
 }

@@ -11,6 +11,7 @@ import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.PairDocument;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -21,6 +22,9 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.wire.MessageCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,6 +71,7 @@ public final class MetadataCache {
   private @Nullable ClusterView clusterView;
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
   private AdminChangeLog adminChanges = AdminChangeLog.EMPTY;
+  private Release release = Release.CURRENT;
   private int catalogBytes;
   private long savedRoleVersion = Long.MAX_VALUE;
   private @Nullable Set<Table> savedTables;
@@ -76,6 +81,15 @@ public final class MetadataCache {
 
   /** The latest role record that has arrived before its {@link Recoveries}. */
   private @Nullable RoleRecord deferredRoles;
+
+  /** Sets the release that this server runs as, before {@link #watch}. */
+  public void setRelease(Release next) {
+    release = next;
+  }
+
+  public Release getRelease() {
+    return release;
+  }
 
   public void watch(RoleStore store) {
     watchDocuments(
@@ -233,6 +247,11 @@ public final class MetadataCache {
   /** Takes {@code document} if it is a newer role record, topology or definition of this pair. */
   public void offer(Message document) {
     PairView previous = findView();
+    if (document instanceof Catalog next
+        && viewTracker.findMismatch(next) == null
+        && (previous == null || next.version() > previous.catalog().version())) {
+      release.requireLevel(next.featureLevel(), "the pair");
+    }
     if (document instanceof InboundLinks next) {
       if (viewTracker.findMismatch(next) == null
           && (links == null || next.version() > links.version())) {
@@ -364,8 +383,11 @@ public final class MetadataCache {
   /** Returns the CRC32C of the role record. */
   public int getRoleChecksum() {
     if (checksumRoleVersion != getRoles().version()) {
+      // Unlike the JSON, the binary encoding is the same in every release of a level.
+      ByteBuf encoded = Unpooled.buffer();
+      MessageCodec.CLIENT.encode(getRoles(), encoded);
       var checksum = new CRC32C();
-      checksum.update(Json.encode(getRoles()));
+      checksum.update(encoded.nioBuffer());
       roleChecksum = (int) checksum.getValue();
       checksumRoleVersion = getRoles().version();
     }

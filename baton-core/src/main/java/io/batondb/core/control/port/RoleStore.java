@@ -70,8 +70,18 @@ public interface RoleStore {
   /** Requires that the document exists with {@code expectedVersion}. */
   record Check(String path, long expectedVersion) implements Operation {}
 
-  /** Replaces the document that has {@code expectedVersion}, or creates it if that is 0. */
-  record Put(String path, long expectedVersion, byte[] data) implements Operation {}
+  /**
+   * Replaces the document that has {@code expectedVersion}, or creates it if that is 0.
+   *
+   * @param content the record that {@code data} encodes. Unless it is null, the store keeps the
+   *     fields of the replaced document that its type does not have.
+   */
+  record Put(String path, long expectedVersion, byte[] data, @Nullable Object content)
+      implements Operation {
+    public Put(String path, long expectedVersion, byte[] data) {
+      this(path, expectedVersion, data, null);
+    }
+  }
 
   /** Deletes the document that has {@code expectedVersion}. Its path must not be used again. */
   record Delete(String path, long expectedVersion) implements Operation {}

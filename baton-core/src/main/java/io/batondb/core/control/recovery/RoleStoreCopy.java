@@ -54,7 +54,8 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
             catalog.pairId(),
             catalog.version() + SKIPPED_VERSION_COUNT,
             catalog.nextTableId() + SKIPPED_TABLE_ID_COUNT,
-            catalog.tables());
+            catalog.tables(),
+            catalog.featureLevel());
     return new CachedDocument(document.path(), next.version(), next).encode();
   }
 

@@ -22,6 +22,7 @@ public record NodeMetrics(
     String cluster,
     RoleRecord roles,
     Topology topology,
+    int featureLevel,
     PairStatus status,
     PeerMessage.Report report,
     Map<RequestKind, RequestCounters> requests,

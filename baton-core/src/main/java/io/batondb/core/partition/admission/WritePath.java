@@ -166,6 +166,7 @@ public final class WritePath {
     // A catalog that is restored from the servers' copies must have the columns of every row.
     return verdict == Admission.Verdict.OPEN
             && (request.catalogVersion() > view.getCatalog().version()
+                || !request.getFeature().isActiveAt(Objects.requireNonNull(tail).getFeatureLevel())
                 || (!view.unsavedTableIds().isEmpty()
                     && view.unsavedTableIds().contains(request.batch().tableId())))
         ? Admission.Verdict.NOT_YET

@@ -339,10 +339,7 @@ public final class StreamTail {
    * its cursors and versions.
    */
   public boolean appendControl(StreamRecord.Type type, long epoch) {
-    if (!canAppend()
-        || !context.clock().isSynchronized()
-        || !type.canFollow(head.role(), epoch)
-        || log.getHead().position() < receivedPosition) {
+    if (!canAppendControl(type, epoch)) {
       return false;
     }
     seal();
@@ -402,6 +399,27 @@ public final class StreamTail {
     horizonChanges = changes;
     horizonPosition = position;
     changes.forEach(change -> clock = Math.max(clock, getHorizon(change.tableId())));
+  }
+
+  /** Returns the feature level at the end of the log. */
+  public int getFeatureLevel() {
+    return head.featureLevel();
+  }
+
+  /** Appends the pair's feature level if it is above the stream's, and {@code epoch} is open. */
+  public void raiseFeatureLevel(long epoch) {
+    int level = context.getView().getCatalog().featureLevel();
+    if (level > head.featureLevel() && canAppendControl(StreamRecord.Type.LEVEL, epoch)) {
+      seal();
+      proposeRecords(List.of(StreamRecord.encodeLevel(head, advanceTime(), level)));
+    }
+  }
+
+  private boolean canAppendControl(StreamRecord.Type type, long epoch) {
+    return canAppend()
+        && context.clock().isSynchronized()
+        && type.canFollow(head.role(), epoch)
+        && log.getHead().position() >= receivedPosition;
   }
 
   /** Appends {@code step} in the open epoch. */

@@ -131,6 +131,9 @@ final class Leadership {
           // A suspension of this very epoch outlasts a failover's activation.
           witness.updateState();
         }
+        if (context.hasLease() && tail.findStopReason() == null) {
+          tail.raiseFeatureLevel(epoch);
+        }
       }
       case ACTIVE_TO_STANDBY -> tail.appendControl(StreamRecord.Type.FENCE, epoch);
       case STANDBY, STANDBY_TO_ACTIVE, OFFLINE -> {}

@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
 public record EncodedState(List<byte[]> parts) {
   public static final EncodedState EMPTY = new EncodedState(List.of());
 
-  /** A root begins with a positive count. */
+  /** No root begins with this number. */
   private static final int JOINED_MARKER = -1;
 
   /** Returns all parts in one array. */

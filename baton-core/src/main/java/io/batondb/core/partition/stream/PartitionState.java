@@ -3,6 +3,7 @@ package io.batondb.core.partition.stream;
 import io.batondb.core.message.BranchHistory;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.Feature;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.wire.WireFields;
 import io.netty.buffer.ByteBuf;
@@ -28,6 +29,12 @@ public final class PartitionState {
 
   /** Two per switchover. A cluster that has missed more of them must be discarded. */
   static final int MAX_ROLE_ENTRY_COUNT = 1024;
+
+  /**
+   * Begins a root, and precedes its level. A root of a release up to 39e52b9 begins with a positive
+   * count.
+   */
+  private static final int LEVEL_MARKER = -2;
 
   private StreamHead head = StreamHead.EMPTY;
   private long clock;
@@ -335,7 +342,8 @@ public final class PartitionState {
 
   /** Encodes the state without copying its packed cursors. */
   public EncodedState encodeParts() {
-    ByteBuf output = Unpooled.buffer().writeInt(roleHistory.size());
+    ByteBuf output = Unpooled.buffer().writeInt(LEVEL_MARKER).writeInt(head.featureLevel());
+    output.writeInt(roleHistory.size());
     roleHistory.forEach(role -> StateEncoding.writeRole(output, role));
     output
         .writeLong(head.position())
@@ -346,8 +354,7 @@ public final class PartitionState {
     tables.forEach((tableId, table) -> table.writeTo(output.writeInt(tableId)));
     cursors.writeTo(output);
     output.writeLong(activation.previousTimeMillis()).writeLong(activation.version());
-    // Release 0.1.0 has its cut state here.
-    output.writeBoolean(false);
+
     repair.writeTo(output);
     branches.writeTo(output);
     WireFields.writeNullable(
@@ -372,6 +379,8 @@ public final class PartitionState {
   }
 
   private void readHead(ByteBuf input) {
+    int featureLevel =
+        hasLevel(input) ? input.skipBytes(Integer.BYTES).readInt() : Feature.BASE.level();
     roleHistory.clear();
     roleHistory.addAll(WireFields.readList(input, StateEncoding::readRole));
     head =
@@ -380,7 +389,12 @@ public final class PartitionState {
             input.readLong(),
             input.readLong(),
             input.readLong(),
-            roleHistory.getLast());
+            roleHistory.getLast(),
+            featureLevel);
+  }
+
+  private static boolean hasLevel(ByteBuf root) {
+    return root.getInt(0) == LEVEL_MARKER;
   }
 
   public static PartitionState decode(byte[] data) {
@@ -398,44 +412,72 @@ public final class PartitionState {
       state.tables.put(input.readInt(), TableState.readFrom(input));
     }
     state.cursors.readFrom(input);
-    long previousTimeMillis = input.readLong();
-    long activationVersion = input.readLong();
-    state.cutState =
-        WireFields.readNullable(
-            input, buffer -> new EncodedState(List.of(WireFields.readBytes(buffer))));
-    // Release 0.1.0 ends the state here.
-    state.repair = input.isReadable() ? RepairState.readFrom(input) : RepairState.NONE;
-    boolean hasBranches = input.isReadable();
-    state.branches =
-        hasBranches ? BranchHistory.readFrom(input) : BranchHistory.startAt(state.head.position());
-    state.activation =
-        new Activation(
-            previousTimeMillis,
-            activationVersion,
-            hasBranches ? WireFields.readNullable(input, ByteBuf::readLong) : null);
-    if (input.isReadable()) {
-      state.cursors.readPacked(input, parts);
-      state.cutVersions.readFrom(input);
-      state.cutState =
-          WireFields.readNullable(input, buffer -> EncodedState.readFrom(buffer, parts));
-      state.stagedPages = EncodedState.readFrom(input, parts);
+    state.activation = new Activation(input.readLong(), input.readLong(), null);
+    if (hasLevel(input)) {
+      state.readRemainder(input, parts);
     } else {
-      // Release 0.1.0 did not record its cuts.
-      state.cutVersions.addCut(0, activationVersion);
+      state.readRemainderWithoutLevel(input, parts);
     }
-    state.restartTimeMillis = input.isReadable() ? input.readLong() : state.findRestartTimeMillis();
     if (input.isReadable()) {
-      state.tables.values().forEach(table -> table.setReclaimPosition(input.readLong()));
-    }
-    for (TableState table : state.tables.values()) {
-      if (input.isReadable()) {
-        table.getVersionIndex().readFrom(input);
-      } else {
-        // An earlier release has saved the state, so any of its rows may have any version.
-        table.getVersionIndex().addRows(0, state.head.position());
-      }
+      throw new IllegalStateException(
+          "byteCount=%d follows the last field of a state of featureLevel=%d"
+              .formatted(input.readableBytes(), state.head.featureLevel()));
     }
     state.cursors.packCursors(Long.MAX_VALUE);
     return state;
+  }
+
+  /** A field of a later {@link Feature} is present if that is active at the level of the head. */
+  private void readRemainder(ByteBuf input, Iterator<byte[]> parts) {
+    repair = RepairState.readFrom(input);
+    readBranches(input);
+    readParts(input, parts);
+    restartTimeMillis = input.readLong();
+    readReclaimPositions(input);
+    tables.values().forEach(table -> table.getVersionIndex().readFrom(input));
+  }
+
+  /** Each release up to 39e52b9 appended fields, and did not record which. This never changes. */
+  private void readRemainderWithoutLevel(ByteBuf input, Iterator<byte[]> parts) {
+    cutState =
+        WireFields.readNullable(
+            input, buffer -> new EncodedState(List.of(WireFields.readBytes(buffer))));
+    repair = input.isReadable() ? RepairState.readFrom(input) : RepairState.NONE;
+    branches = BranchHistory.startAt(head.position());
+    if (input.isReadable()) {
+      readBranches(input);
+    }
+    if (input.isReadable()) {
+      readParts(input, parts);
+    } else {
+      // Release 0.1.0 did not record its cuts.
+      cutVersions.addCut(0, activation.version());
+    }
+    restartTimeMillis = input.isReadable() ? input.readLong() : findRestartTimeMillis();
+    if (input.isReadable()) {
+      readReclaimPositions(input);
+    }
+    // Any row may have any version.
+    tables.values().forEach(table -> table.getVersionIndex().addRows(0, head.position()));
+  }
+
+  private void readBranches(ByteBuf input) {
+    branches = BranchHistory.readFrom(input);
+    activation =
+        new Activation(
+            activation.previousTimeMillis(),
+            activation.version(),
+            WireFields.readNullable(input, ByteBuf::readLong));
+  }
+
+  private void readParts(ByteBuf input, Iterator<byte[]> parts) {
+    cursors.readPacked(input, parts);
+    cutVersions.readFrom(input);
+    cutState = WireFields.readNullable(input, buffer -> EncodedState.readFrom(buffer, parts));
+    stagedPages = EncodedState.readFrom(input, parts);
+  }
+
+  private void readReclaimPositions(ByteBuf input) {
+    tables.values().forEach(table -> table.setReclaimPosition(input.readLong()));
   }
 }

@@ -3,6 +3,7 @@ package io.batondb.core.partition.stream;
 import io.batondb.core.message.BranchHistory;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.StreamPoint;
+import io.batondb.protocol.Feature;
 
 /**
  * The end of a stream.
@@ -10,10 +11,17 @@ import io.batondb.core.message.StreamPoint;
  * @param byteCount the total length of all records
  * @param timeMillis the time of the last record
  * @param role the last role record
+ * @param featureLevel that of the last {@link StreamRecord.Type#LEVEL} record, or the first level
  */
 public record StreamHead(
-    long position, long checksum, long byteCount, long timeMillis, RoleEntry role) {
-  public static final StreamHead EMPTY = new StreamHead(0, 0, 0, 0, RoleEntry.NONE);
+    long position,
+    long checksum,
+    long byteCount,
+    long timeMillis,
+    RoleEntry role,
+    int featureLevel) {
+  public static final StreamHead EMPTY =
+      new StreamHead(0, 0, 0, 0, RoleEntry.NONE, Feature.BASE.level());
 
   public StreamPoint getPoint() {
     return new StreamPoint(role.epoch(), position, checksum);
@@ -28,11 +36,14 @@ public record StreamHead(
    * Returns the head after {@code record}.
    *
    * @throws IllegalStateException if the record does not continue the stream, its time goes back,
-   *     or the partition's role forbids it
+   *     or the partition's role or feature level forbids it
    */
   public StreamHead advance(StreamRecord record) {
     StreamRecord.Type type = record.getType();
+    int nextLevel = type == StreamRecord.Type.LEVEL ? record.getFeatureLevel() : featureLevel;
     if (!isContinuedBy(record)
+        || nextLevel < featureLevel
+        || !type.getFeature().isActiveAt(featureLevel)
         || !type.canFollow(role, record.getEpoch())
         || (record.getTimeMillis() < timeMillis && !record.beginsRepair())
         || !hasEpochOwner(record)) {
@@ -56,7 +67,8 @@ public record StreamHead(
         record.computeChecksum(),
         byteCount + record.getLength(),
         record.getTimeMillis(),
-        nextRole);
+        nextRole,
+        nextLevel);
   }
 
   /** An epoch names one cluster, so only that one appends the control records of the epoch. */
@@ -64,7 +76,7 @@ public record StreamHead(
     return switch (record.getType()) {
       case ACTIVATE, FENCE, CHECKPOINT, HEARTBEAT ->
           record.getEpoch() != role.epoch() || record.getCluster().equals(role.cluster());
-      case ROWS, HORIZON, REPAIR -> true;
+      case ROWS, HORIZON, REPAIR, LEVEL -> true;
     };
   }
 

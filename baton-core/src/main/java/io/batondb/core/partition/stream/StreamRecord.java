@@ -1,6 +1,7 @@
 package io.batondb.core.partition.stream;
 
 import io.batondb.core.message.RoleEntry;
+import io.batondb.protocol.Feature;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.wire.BatchFormat;
@@ -39,14 +40,23 @@ public final class StreamRecord {
      */
     HORIZON,
     /** A {@link RepairStep}. */
-    REPAIR;
+    REPAIR,
+    /** Raises the partition's feature level. Formats of that level may follow it. */
+    LEVEL;
+
+    /** Returns the feature that must be active in the stream before a record of this type. */
+    public Feature getFeature() {
+      return switch (this) {
+        case ROWS, ACTIVATE, FENCE, CHECKPOINT, HEARTBEAT, HORIZON, REPAIR, LEVEL -> Feature.BASE;
+      };
+    }
 
     /** Returns whether a record of this type and {@code recordEpoch} may follow {@code role}. */
     public boolean canFollow(RoleEntry role, long recordEpoch) {
       return switch (this) {
         case ACTIVATE -> recordEpoch > role.epoch();
         case FENCE -> recordEpoch > role.epoch() || role.isOpen(recordEpoch);
-        case ROWS, CHECKPOINT, HEARTBEAT, HORIZON, REPAIR -> role.isOpen(recordEpoch);
+        case ROWS, CHECKPOINT, HEARTBEAT, HORIZON, REPAIR, LEVEL -> role.isOpen(recordEpoch);
       };
     }
   }
@@ -150,6 +160,11 @@ public final class StreamRecord {
     ByteBuf body = Unpooled.buffer();
     step.writeTo(body);
     return encodeInEpoch(Type.REPAIR, head, timeMillis, body);
+  }
+
+  /** Returns a {@link Type#LEVEL} record that follows {@code head}. */
+  public static StreamRecord encodeLevel(StreamHead head, long timeMillis, int featureLevel) {
+    return encodeInEpoch(Type.LEVEL, head, timeMillis, Unpooled.buffer().writeInt(featureLevel));
   }
 
   private static StreamRecord encodeInEpoch(
@@ -337,6 +352,11 @@ public final class StreamRecord {
     ByteBuf body = wrapBody();
     WireFields.readList(body, HorizonChange::readFrom);
     return CursorRelease.readFrom(body);
+  }
+
+  /** Returns the body of a {@link Type#LEVEL} record. */
+  public int getFeatureLevel() {
+    return wrapBody().readInt();
   }
 
   /** Returns the body of a {@link Type#REPAIR} record. */

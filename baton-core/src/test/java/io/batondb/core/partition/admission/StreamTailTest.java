@@ -34,7 +34,12 @@ class StreamTailTest extends LeaderTestBase {
     StreamHead head = log.getHead();
     var sibling =
         new StreamHead(
-            head.position(), head.checksum() + 1, head.byteCount(), head.timeMillis(), head.role());
+            head.position(),
+            head.checksum() + 1,
+            head.byteCount(),
+            head.timeMillis(),
+            head.role(),
+            head.featureLevel());
 
     assertThat(
             tail.appendReceived(

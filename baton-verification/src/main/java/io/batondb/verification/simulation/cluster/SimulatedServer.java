@@ -11,6 +11,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.verification.simulation.runtime.Machine;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One server: a machine, its disk, and the production {@link Node} while a process runs. */
 public final class SimulatedServer {
+  /** A later release, which supports one more feature level. */
+  public static final Release NEXT_RELEASE =
+      new Release("next", Release.CURRENT.maxLevel(), Release.CURRENT.maxLevel() + 1);
+
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
   private static final GatewaySettings UNPACED_GATEWAY = GatewaySettings.forHeap(1 << 30);
@@ -51,6 +56,7 @@ public final class SimulatedServer {
   private final SimulatedPair pair;
   private @Nullable Incarnation incarnation;
   private @Nullable String refusal;
+  private Release installedRelease = Release.CURRENT;
   private boolean uninstalled;
   private boolean quarantineDeleted;
   private boolean started;
@@ -79,6 +85,11 @@ public final class SimulatedServer {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Sets the release of the next process. */
+  public void installRelease(Release release) {
+    installedRelease = release;
   }
 
   /** Starts a process on the disk's current contents, unless one is running. */
@@ -118,6 +129,7 @@ public final class SimulatedServer {
     process.listenAsGateway(gateway);
     incarnation = new Incarnation(process, node, gateway, logStore, rowStore, codecPool);
     process.setExitHandler(exception -> handleExit(process, exception));
+    node.setRelease(installedRelease);
     process.listen(node);
     process.execute(node::start);
     if (started || pair.isDuplicate(this)) {
@@ -293,6 +305,15 @@ public final class SimulatedServer {
    * again, as by a supervisor.
    */
   private boolean handleExit(SimulatedProcess process, RuntimeException exception) {
+    // Only a process that has not started its replicas may find the pair's feature level too high.
+    if (isStarting()
+        && String.valueOf(exception.getMessage()).startsWith("the pair has featureLevel=")) {
+      refusal = exception.getMessage();
+      kill();
+      installRelease(NEXT_RELEASE);
+      process.getEvents().schedule(RESTART_DELAY, this::start);
+      return true;
+    }
     PairView view = findView();
     if (!(exception instanceof BatonException) || view == null) {
       return false;

@@ -15,6 +15,7 @@ import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.cluster.UpgradeStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.TableSchema;
@@ -210,6 +211,16 @@ public final class Operator {
             response.result() != null
                 ? CompletableFuture.completedFuture(response.result())
                 : awaitOutcome(destination, id, new AdminRequest.AwaitTransition(id)));
+  }
+
+  public CompletableFuture<UpgradeStatus> getUpgradeStatus() {
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.GetUpgradeStatus(), UpgradeStatus.class);
+  }
+
+  public CompletableFuture<UpgradeStatus> finalizeUpgrade(int level) {
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.FinalizeUpgrade(level), UpgradeStatus.class);
   }
 
   public CompletableFuture<FailoverPolicy> setFailoverPolicy(FailoverPolicy policy) {

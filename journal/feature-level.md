@@ -1,0 +1,36 @@
+# Versioned formats and the feature level
+
+**Problem.** A new release needed both clusters, every linked cluster and all clients to stop together, with no way back. The preface required an equal
+version, the first start rewrote the data directory, an unknown stream record halted the Standby, and an old controller's update erased the fields that it did not know.
+
+## Options
+
+Only the chosen ones were built.
+
+| question | option | result |
+| --- | --- | --- |
+| version numbers | one for each message and file, as in Kafka's schemas | Many numbers, of which an operator needs one. |
+| | one level for everything, and a named `Feature` for each format | Chosen. The preface, the role store, the stream and the directory all hold the same number. |
+| where the pair's level is | the `format` document | Its version counts restores of the role store, so a finalize would look like one and void the servers' saved copies. |
+| | a document of its own | It would need its own spreading by heartbeats, audit, saved copy and restore, and old pairs lack it, while the store cannot check that a document is absent. |
+| | the catalog | Chosen. It has all of these, a change returns only once every leaseholder has it, and clients and links learn the level with it. |
+| how finalize knows the releases | ask the running servers | An old release could start just after the answer. |
+| | a field of `servers/ID` | It changes every second, so a transaction that checks 80 of them would nearly always conflict. |
+| | one shared document | 80 starting servers would take turns, at a round trip between sites each. |
+| | `releases/ID`, written only when it changes | Chosen. A start checks the catalog's version, and finalize checks every release, so exactly one of two racing transactions commits. An unchanged restart costs one read. |
+| unknown fields | a map of them in every record | Every constructor and copy would have to carry it. |
+| | merge at the write, guided by the record's type | Chosen. Without the type, a key that a map has lost looks like an unknown field. |
+| | and read the document before each write | A read on the switchover's path, which may be stale anyway. The last version that was read is used. |
+
+## What was found on the way
+
+- Heartbeats compare a checksum of the role record, which was that of its JSON. Any added field would have made two releases see a conflict, and stopped leases from grantors. It is now that of the binary encoding.
+- "Every linked cluster supports the level" is not enough for a source. Its target refuses a newer write until the *target* is finalized. So a source waits for its targets' level, and a target for its sources' releases, which cannot deadlock.
+- A target does not know its sources. Their clock probe, sent every second, now names the release. A source that is down is not seen, which is safe: to its target it is a client of the adjacent release.
+- A restored role store has no `releases/*`. The first design watched for the absent document, which the simulator's store never delivers. Servers now register again when the `format` document changes.
+- A failover can lose the Level record. Nothing special is needed: the level is part of the stream's head, a rewind restores it, and the new Active appends the record again.
+
+## Limits
+
+No format has level 2 yet. The tests run a release that declares one more level, which exercises the negotiation, the registration, the Level record, the
+directory and the refusals, but no new record type.
