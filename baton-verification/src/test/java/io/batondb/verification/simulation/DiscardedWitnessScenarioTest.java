@@ -1,5 +1,10 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.core.message.PeerMessage;
+import java.util.ArrayList;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.Network;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -92,6 +97,44 @@ class DiscardedWitnessScenarioTest {
     simulation.awaitResult(rejoin);
     simulation.finishAndVerify();
     assertThat(pair.getLossReports()).isEmpty();
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void leaderThatLearnsOfTheDiscardAfterItsReportDoesNotRepeatIt(long seed) {
+    Simulation simulation = restartWithoutStandby(seed);
+    SimulatedPair pair = simulation.getPair();
+    Network network = simulation.getNetwork();
+    Machine leader = pair.getReplicas(EAST, 0).getFirst().getMachine();
+    Scheduler.Cancellable progressLoss =
+        network.dropMessages((destination, message) ->
+            message instanceof PeerMessage.StreamProgress progress
+                && progress.partition() == 0
+                && !destination.equals(leader));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    var faults = new ArrayList<Scheduler.Cancellable>();
+    pair.addLossObserver(report -> {
+      if (report.partitions().getFirst().isAffected() && faults.isEmpty()) {
+        faults.add(network.block(PathFilter.around(leader::equals)));
+      }
+    });
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    var rejoin = simulation.getOperator().startRejoin(true);
+    simulation.runUntil("the data was discarded", () -> pair.getTopology().getGeneration(WEST) > 1);
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runUntil("partition=0 had a report", () -> !faults.isEmpty());
+    // The next leader then learns of the discard before it has committed the new epoch.
+    pair.getServers(EAST).forEach(server -> faults.add(server.getDisk().addLatency(Duration.ofMillis(150))));
+    simulation.runFor(Duration.ofMillis(100));
+
+    progressLoss.cancel();
+    simulation.runFor(Duration.ofSeconds(10));
+    lag.cancel();
+    faults.forEach(Scheduler.Cancellable::cancel);
+
+    simulation.awaitResult(rejoin);
+    simulation.finishAndVerify();
+    assertThat(pair.getLossReports()).filteredOn(report -> report.partitions().getFirst().isAffected()).hasSize(1);
   }
 
   private static Simulation restartWithoutStandby(long seed) {

@@ -51,8 +51,7 @@ public final class RemoteLeader {
     if (isConfirmationMissing() && mayPrecedeWait(next.echo())) {
       return false;
     }
-    restart.recordReport(
-        next.applied().position() == 0 && hasDiscardedData(), context.getView().getRoles().epoch());
+    restart.recordReport(next.applied().position() == 0 && hasDiscardedData());
     if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
       return false;
     }

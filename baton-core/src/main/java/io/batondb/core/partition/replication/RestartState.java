@@ -45,7 +45,6 @@ public final class RestartState {
   private StandbyWait wait = StandbyWait.NONE;
 
   private long unwitnessedEpoch;
-  private long discardEpoch;
 
   public Phase getPhase() {
     return phase;
@@ -90,11 +89,10 @@ public final class RestartState {
   /**
    * {@code discarded} is whether the sender has discarded its data, and has received none since.
    */
-  void recordReport(boolean discarded, long currentEpoch) {
+  void recordReport(boolean discarded) {
     if (phase == Phase.STARTED) {
       enterPhase(Phase.RUNNING);
     } else if (phase == Phase.UNCONFIRMED) {
-      discardEpoch = currentEpoch;
       enterPhase(discarded ? Phase.WITNESS_DISCARDED : Phase.CONFIRMED);
     }
   }
@@ -129,8 +127,8 @@ public final class RestartState {
     return isUnreported() && epoch <= unwitnessedEpoch;
   }
 
-  /** Returns the epoch in which {@link Phase#WITNESS_DISCARDED} has begun, or 0 in other phases. */
+  /** Returns the epoch of the wait whose witness is discarded, or 0 in other phases. */
   long getDiscardEpoch() {
-    return phase == Phase.WITNESS_DISCARDED ? discardEpoch : 0;
+    return phase == Phase.WITNESS_DISCARDED ? wait.epoch() : 0;
   }
 }

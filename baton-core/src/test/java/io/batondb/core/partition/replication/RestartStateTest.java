@@ -71,7 +71,7 @@ class RestartStateTest {
         }
         case 2 -> {
           model.reports.add(random.nextBoolean());
-          state.recordReport(model.reports.getLast(), epoch);
+          state.recordReport(model.reports.getLast());
           assertThat(state.mayHaveUsedEpoch(epoch)).isFalse();
         }
         case 3 -> {
