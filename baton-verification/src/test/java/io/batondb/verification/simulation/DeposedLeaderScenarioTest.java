@@ -1,5 +1,8 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.verification.simulation.operator.ForkResolver;
+import java.util.stream.IntStream;
+import io.batondb.verification.simulation.runtime.Machine;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 
@@ -16,7 +19,7 @@ import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 
-/** Requests that outlast the leadership under which they were accepted. */
+/** Reads and entries of a deposed leader, on disks that are restored from a backup. */
 class DeposedLeaderScenarioTest {
   /** See journal/random-seed-failures.md. */
   @SeededTest
@@ -49,6 +52,37 @@ class DeposedLeaderScenarioTest {
 
     cut.cancel();
     pair.getServers(WEST).forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void restoredUncommittedEntryForksTheStreamAndLosesNoWriteUnreported(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, Scenario.LONG_TIMEOUT);
+    RowKey key = RowKey.listKeysByPartition(pair.getPartitionCount()).getFirst();
+    client.put(key);
+    simulation.runFor(Duration.ofSeconds(2));
+    Machine leader = pair.getReplicas(EAST, 0).getFirst().getMachine();
+    var backup = new ClusterBackup(simulation.getDeployment(), pair, pair.getServers(EAST));
+    simulation.runFor(ClusterBackup.COPY_DELAY.minusMillis(20));
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(PathFilter.around(leader::equals).restrictToLane(Lane.RAFT));
+    IntStream.range(0, 5).forEach(_ -> client.put(key));
+    simulation.runUntil("the next leader had saved the writes", client::isIdle);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    backup.restoreCopies();
+    cut.cancel();
+    pair.getServers().forEach(SimulatedServer::start);
+    new ForkResolver(simulation.getDeployment(), simulation.getHistory()).start();
+    simulation.runUntil("the fork had a report", () -> !pair.getLossReports().isEmpty());
+    simulation.runFor(Duration.ofSeconds(10));
+    if (pair.findOfflineCluster() != null) {
+      Scenario.completeRejoin(simulation, false);
+    }
+
     simulation.finishAndVerify();
   }
 }

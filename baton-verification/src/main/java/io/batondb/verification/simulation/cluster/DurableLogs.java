@@ -50,6 +50,7 @@ public final class DurableLogs {
   private final Set<SimulatedServer> misconfiguredServers = new HashSet<>();
 
   private final Set<DamagedEntry> damagedEntries = new HashSet<>();
+  private final Set<Integer> partitionsWithRestoredEntry = new HashSet<>();
 
   /** Keeps the entries of {@code intact} that {@code server} has just lost in their majorities. */
   public void preserveLastBatch(SimulatedServer server, DiskImage intact) {
@@ -245,12 +246,25 @@ public final class DurableLogs {
         .orElse(0L);
   }
 
+  /** Call it before {@code copy} replaces the disk of {@code server}, together with other copies. */
+  public void recordRestoredCopy(SimulatedServer server, DiskImage copy) {
+    DiskIdentity identity = copy.findIdentity();
+    if (identity != null) {
+      identity.members().forEach((partition, member) -> {
+        if (getMembers(server.getGroup(partition)).values().stream()
+            .anyMatch(other -> hasReplacedEntry(copy.getLog(member.groupId()), other.log()))) {
+          partitionsWithRestoredEntry.add(partition);
+        }
+      });
+    }
+  }
+
   /**
-   * Returns whether a recovery has founded a group of {@code partition} on an entry that a later
-   * leader of the old group had replaced.
+   * Returns whether a recovery or a restore has brought back an entry of {@code partition} that a
+   * later leader had replaced.
    */
   public boolean hasRevivedEntry(int partition) {
-    return membersByGroup.keySet().stream()
+    return partitionsWithRestoredEntry.contains(partition) || membersByGroup.keySet().stream()
         .filter(group -> group.partition() == partition)
         .map(this::getMembers)
         .anyMatch(members ->
@@ -263,9 +277,12 @@ public final class DurableLogs {
   private static boolean hasRevivedEntry(GroupLog seed, GroupLog other) {
     return Incarnations.getIncarnation(seed.getLastPoint().term())
             > Incarnations.getIncarnation(other.getLastPoint().term())
-        && IntStream.range(0, Math.min(seed.getEntries().size(), other.getEntries().size()))
-            .anyMatch(index ->
-                seed.getEntries().get(index).term() < other.getEntries().get(index).term());
+        && hasReplacedEntry(seed, other);
+  }
+
+  private static boolean hasReplacedEntry(GroupLog log, GroupLog other) {
+    return IntStream.range(0, Math.min(log.getEntries().size(), other.getEntries().size()))
+        .anyMatch(index -> log.getEntries().get(index).term() < other.getEntries().get(index).term());
   }
 
   private Optional<GroupLog> findLatestLog(Group group) {

@@ -73,6 +73,7 @@ public final class ClusterBackup {
   /** Like {@link #restoreCopies}, but {@code survivor} keeps running. */
   public void restoreCopiesBeside(@Nullable SimulatedServer survivor) {
     if (copies.size() > 1) {
+      copies.forEach(copy -> pair.getLogs().recordRestoredCopy(copy.server(), copy.image()));
       pair.recordRestoredMajority(
           new SimulatedPair.Restore(
               copies.getFirst().server().getInfo().cluster(), copiedAtNanos, events.getNanoTime()));
