@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.protocol.runtime.Scheduler;
+import java.util.stream.IntStream;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -49,6 +51,40 @@ class ReleasedRowExportScenarioTest {
         .extracting(marked -> marked.row().version())
         .containsAll(listVersions(lastWrites))
         .doesNotContainAnyElementsOf(listVersions(firstWrites));
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void rowsThatASnapshotHasConfirmedMayLeaveTheLog(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofSeconds(1))));
+    IntStream.range(0, 40).forEach(_ -> writeHop(simulation, 0));
+    simulation.runFor(Duration.ofSeconds(5));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    IntStream.range(0, 2).forEach(_ -> writeHop(simulation, 1));
+    var rejoin = simulation.getOperator().startRejoin(true);
+    simulation.runFor(Duration.ofSeconds(1));
+    lag.cancel();
+    Scenario.requireCompleted(simulation.awaitResult(rejoin));
+    IntStream.range(0, 40).forEach(_ -> writeHop(simulation, 0));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    lag = Scenario.blockStream(simulation);
+    var _ = simulation.getOperator().startRejoin(true);
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::cutPower);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.awaitResult(simulation.getOperator().promoteCluster(WEST, true)).started()).isTrue();
+    writeHop(simulation, 2);
+    lag.cancel();
+
+    assertThat(startEastAndAwaitReport(simulation).exportComplete()).isFalse();
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
   }

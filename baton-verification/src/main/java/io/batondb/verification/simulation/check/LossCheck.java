@@ -42,6 +42,7 @@ public final class LossCheck {
   private final CommittedRows rows;
   private final History history;
   private final LossCauses causes;
+  private final ConfirmedPositions confirmedPositions;
 
   /** The time at which each epoch with a loss report began. */
   private final NavigableMap<Long, Long> lossTimes = new TreeMap<>();
@@ -79,6 +80,7 @@ public final class LossCheck {
     pair = deployment.getPair();
     this.rows = rows;
     this.history = history;
+    confirmedPositions = new ConfirmedPositions(pair, deployment.getNetwork());
     causes = new LossCauses(pair, epoch -> Objects.requireNonNull(lossTimes.get(epoch)));
     pair.addRoleObserver((previous, next) -> {
       if (SimulatedPair.isTakeover(previous, next)) {
@@ -161,7 +163,7 @@ public final class LossCheck {
                         && recovery.partition() == partition))
             .collect(Collectors.toSet());
     Predicate<StreamRow> isOptional =
-        row -> recoveredPartitions.contains(row.partition()) || rows.hasApplied(owner, row);
+        row -> recoveredPartitions.contains(row.partition()) || rows.hasApplied(owner, row) || confirmedPositions.hasConfirmed(owner, row, report.epoch());
     if (!recoveredPartitions.isEmpty()
         || pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() == report.epoch())
         || rows.getLostRows(report).stream().anyMatch(isOptional)) {
