@@ -1,8 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.verification.simulation.operator.ForkResolver;
-import java.util.stream.IntStream;
-import io.batondb.verification.simulation.runtime.Machine;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 
@@ -13,11 +10,14 @@ import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.operator.ForkResolver;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads and entries of a deposed leader, on disks that are restored from a backup. */
 class DeposedLeaderScenarioTest {

@@ -1,21 +1,21 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.core.message.PeerMessage;
-import java.util.ArrayList;
-import io.batondb.verification.simulation.runtime.PathFilter;
-import io.batondb.verification.simulation.runtime.Machine;
-import io.batondb.verification.simulation.runtime.Network;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.Network;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A discard of the Standby causes a loss report only while the Active awaits its confirmation. */
@@ -124,7 +124,8 @@ class DiscardedWitnessScenarioTest {
     pair.getServers(WEST).forEach(SimulatedServer::start);
     simulation.runUntil("partition=0 had a report", () -> !faults.isEmpty());
     // The next leader then learns of the discard before it has committed the new epoch.
-    pair.getServers(EAST).forEach(server -> faults.add(server.getDisk().addLatency(Duration.ofMillis(150))));
+    pair.getServers(EAST)
+        .forEach(server -> faults.add(server.getDisk().addLatency(Duration.ofMillis(150))));
     simulation.runFor(Duration.ofMillis(100));
 
     progressLoss.cancel();
@@ -134,7 +135,9 @@ class DiscardedWitnessScenarioTest {
 
     simulation.awaitResult(rejoin);
     simulation.finishAndVerify();
-    assertThat(pair.getLossReports()).filteredOn(report -> report.partitions().getFirst().isAffected()).hasSize(1);
+    assertThat(pair.getLossReports())
+        .filteredOn(report -> report.partitions().getFirst().isAffected())
+        .hasSize(1);
   }
 
   private static Simulation restartWithoutStandby(long seed) {

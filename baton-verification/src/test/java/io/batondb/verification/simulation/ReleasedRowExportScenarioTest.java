@@ -1,7 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.protocol.runtime.Scheduler;
-import java.util.stream.IntStream;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
@@ -19,6 +18,7 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A last resort lowers a failover's cut below rows that the old Active's logs have released. */
@@ -80,7 +80,9 @@ class ReleasedRowExportScenarioTest {
     simulation.runFor(Duration.ofSeconds(3));
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::cutPower);
     simulation.runFor(Duration.ofSeconds(10));
-    assertThat(simulation.awaitResult(simulation.getOperator().promoteCluster(WEST, true)).started()).isTrue();
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().promoteCluster(WEST, true)).started())
+        .isTrue();
     writeHop(simulation, 2);
     lag.cancel();
 

@@ -163,7 +163,10 @@ public final class LossCheck {
                         && recovery.partition() == partition))
             .collect(Collectors.toSet());
     Predicate<StreamRow> isOptional =
-        row -> recoveredPartitions.contains(row.partition()) || rows.hasApplied(owner, row) || confirmedPositions.hasConfirmed(owner, row, report.epoch());
+        row ->
+            recoveredPartitions.contains(row.partition())
+                || rows.hasApplied(owner, row)
+                || confirmedPositions.hasConfirmed(owner, row, report.epoch());
     if (!recoveredPartitions.isEmpty()
         || pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() == report.epoch())
         || rows.getLostRows(report).stream().anyMatch(isOptional)) {

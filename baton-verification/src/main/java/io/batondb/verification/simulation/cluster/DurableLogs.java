@@ -246,16 +246,20 @@ public final class DurableLogs {
         .orElse(0L);
   }
 
-  /** Call it before {@code copy} replaces the disk of {@code server}, together with other copies. */
+  /**
+   * Call it before {@code copy} replaces the disk of {@code server}, together with other copies.
+   */
   public void recordRestoredCopy(SimulatedServer server, DiskImage copy) {
     DiskIdentity identity = copy.findIdentity();
     if (identity != null) {
-      identity.members().forEach((partition, member) -> {
-        if (getMembers(server.getGroup(partition)).values().stream()
-            .anyMatch(other -> hasReplacedEntry(copy.getLog(member.groupId()), other.log()))) {
-          partitionsWithRestoredEntry.add(partition);
-        }
-      });
+      identity
+          .members()
+          .forEach((partition, member) -> {
+            if (getMembers(server.getGroup(partition)).values().stream()
+                .anyMatch(other -> hasReplacedEntry(copy.getLog(member.groupId()), other.log()))) {
+              partitionsWithRestoredEntry.add(partition);
+            }
+          });
     }
   }
 
@@ -264,14 +268,15 @@ public final class DurableLogs {
    * later leader had replaced.
    */
   public boolean hasRevivedEntry(int partition) {
-    return partitionsWithRestoredEntry.contains(partition) || membersByGroup.keySet().stream()
-        .filter(group -> group.partition() == partition)
-        .map(this::getMembers)
-        .anyMatch(members ->
-            members.values().stream()
-                .anyMatch(seed ->
-                    members.values().stream()
-                        .anyMatch(other -> hasRevivedEntry(seed.log(), other.log()))));
+    return partitionsWithRestoredEntry.contains(partition)
+        || membersByGroup.keySet().stream()
+            .filter(group -> group.partition() == partition)
+            .map(this::getMembers)
+            .anyMatch(members ->
+                members.values().stream()
+                    .anyMatch(seed ->
+                        members.values().stream()
+                            .anyMatch(other -> hasRevivedEntry(seed.log(), other.log()))));
   }
 
   private static boolean hasRevivedEntry(GroupLog seed, GroupLog other) {
@@ -282,7 +287,8 @@ public final class DurableLogs {
 
   private static boolean hasReplacedEntry(GroupLog log, GroupLog other) {
     return IntStream.range(0, Math.min(log.getEntries().size(), other.getEntries().size()))
-        .anyMatch(index -> log.getEntries().get(index).term() < other.getEntries().get(index).term());
+        .anyMatch(
+            index -> log.getEntries().get(index).term() < other.getEntries().get(index).term());
   }
 
   private Optional<GroupLog> findLatestLog(Group group) {

@@ -1,0 +1,43 @@
+# Why one random seed in 1,200 failed
+
+## Problem
+
+The test suite runs 2,048 fixed seeds of the simulator, and any change of the protocol shifts their schedules. At a failure rate of 1 in 1,200, four of five
+such changes would fail it. Two failures of commit `37b9cfb` had no diagnosis.
+
+## Method
+
+`SeedRunner` ran new seeds continuously, and now prints each failure as it occurs. Each failure was replayed on its own commit, with the message trace or with added
+output, until the cause was seen. Each cause then got a scenario, which was seen to fail in the same way without the fix. A seed is no regression test, because the next commit shifts it.
+
+## Causes in the product
+
+| seed, commit | symptom | cause | fix | test |
+| --- | --- | --- | --- | --- |
+| 6105014, `39e52b9` | A strong read returned an old row. | A leader on restored disks confirmed a ReadIndex, and was deposed before it had applied it. Only a leader has a stop reason, so as a follower it answered, although the Standby had not confirmed the stream. | A strong read is answered only while its replica leads. | `DeposedLeaderScenarioTest#readDoesNotBypass*` |
+| 6000138, `39e52b9` | A write that had timed out replaced a later one of the same client. | A step of the client's wall clock counted as an idle half hour, and replaced the producer id. Only the old id's cursor would have refused the late write. | While a write is abandoned, idleness is measured on the monotonic clock. | `ClientScenarioTest#abandonedWrite*` |
+| 6200676, `79a8964` | A discard of the Standby caused two reports of a possible loss. | A replica noted the epoch in which it learned of the discard. If that was after the first report, it found no report for that epoch when it became the leader. | It uses the epoch of its wait. | `DiscardedWitnessScenarioTest#leaderThatLearns*` |
+| 6104759, `39e52b9` | A load never ended. | [An unconfirmed time stayed behind every clock](unsupported-time-stalls-load.md). | It advances to its earliest witness. | `ClockStartScenarioTest#timeOfACorrected*` |
+| 5008228, `37b9cfb` | A row that the Active had was `missing`. | A second failover had lost its replay. The replay of that report wrote it one version lower again, which the first report took for an older row. | Such a row is `recovered`. A replay still raises its version. | `ReplayScenarioTest#rowWhoseReplay*` |
+
+Seeds 6103928, 6104994 and 6151551 of `39e52b9` had the symptom of 6200676. Only their logs were read, not their traces.
+
+## Causes in the simulator
+
+Each check was changed only as far as the cause requires.
+
+| seed, commit | what the check had missed | change | test |
+| --- | --- | --- | --- |
+| 5006340, `37b9cfb` | A drained server stays a voter after it has left the placement, so its crash justifies a report. | `LossCauses` counts voters. | `DiscardedWitnessScenarioTest#crashOfAVoter*` |
+| 6001225, `39e52b9` | A recovery during a failover can revive uncommitted entries. They fork the stream, and the final report has a lower cut. | After such a revival, `LossStatusCheck` lets NOT_LOST become MAY_BE_LOST, if the write has survived or was never acknowledged. | `RecoveryScenarioTest#recoveryDuringAFailoverThatRevives*` |
+| 6200695, `79a8964` | A restore of several disks can revive such entries too. | `DurableLogs` compares the copies with the logs that they replace. | `DeposedLeaderScenarioTest#restoredUncommitted*` |
+| 6300405, `0d41dfe` | Rows that the Standby has got in a snapshot may leave the Active's log, like those that it has applied. | `LossCheck` uses the positions that the Standby has reported. | `ReleasedRowExportScenarioTest#rowsThatASnapshot*` |
+| 6200588, `79a8964` | A workload took a load's version from a client clock that was 25 minutes ahead. The product rightly holds that load while the time is unconfirmed. | The version is at most 30 s ahead. | `ClockStartScenarioTest#versionAheadOfAnUnconfirmedTime*` has the product's side |
+
+## The simulator's speed
+
+A seed with accidents takes 1.5 s of CPU time once the JVM is warm (6,000 seeds, ParallelGC, on a shared and saturated machine). The guess was that a few hot spots would give a factor of two. The profile is flat instead: no method has
+over 6%, JSON has 14% in all, the event queue 7%, and the rest is the product's own ticks and messages. Garbage collection takes about 6%.
+
+The JIT compiler matters more for short runs: C2 works for 140 s on the first 60 seeds. Compiling with C1 alone did not help, since those seeds then took 333 s of CPU time, against 351 s with a profiler attached.
+So nothing was changed, and many seeds belong in one JVM.
