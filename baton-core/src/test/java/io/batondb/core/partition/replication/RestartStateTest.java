@@ -99,7 +99,7 @@ class RestartStateTest {
   @Test
   void startAfterAnotherEventIsRejected() {
     var state = new RestartState();
-    state.recordReport(/* discarded= */ false, 1);
+    state.recordReport(/* discarded= */ false);
 
     assertThatThrownBy(() -> state.recordStart(StandbyWait.NONE, 1))
         .hasMessageContaining("phase=RUNNING");
