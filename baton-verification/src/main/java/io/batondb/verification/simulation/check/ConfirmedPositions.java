@@ -20,8 +20,8 @@ final class ConfirmedPositions {
   /** Starts to observe {@code pair}. */
   ConfirmedPositions(SimulatedPair pair, Network network) {
     network.addObserver((source, _, message) -> {
-      if (message instanceof PeerMessage.StreamProgress progress
-          && pair.findServer(source) instanceof SimulatedServer server) {
+      SimulatedServer server = message instanceof PeerMessage.StreamProgress ? pair.findServer(source) : null;
+      if (server != null && message instanceof PeerMessage.StreamProgress progress) {
         maxPositions.merge(
             new Key(server.getInfo().cluster(), progress.partition(), progress.applied().epoch()),
             progress.applied().position(),
