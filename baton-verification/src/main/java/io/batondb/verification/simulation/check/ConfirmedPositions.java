@@ -20,7 +20,8 @@ final class ConfirmedPositions {
   /** Starts to observe {@code pair}. */
   ConfirmedPositions(SimulatedPair pair, Network network) {
     network.addObserver((source, _, message) -> {
-      SimulatedServer server = message instanceof PeerMessage.StreamProgress ? pair.findServer(source) : null;
+      SimulatedServer server =
+          message instanceof PeerMessage.StreamProgress ? pair.findServer(source) : null;
       if (server != null && message instanceof PeerMessage.StreamProgress progress) {
         maxPositions.merge(
             new Key(server.getInfo().cluster(), progress.partition(), progress.applied().epoch()),

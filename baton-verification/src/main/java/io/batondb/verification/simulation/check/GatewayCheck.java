@@ -5,6 +5,7 @@ import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.Network;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * P7, at the moment that a gateway of either cluster passes on an acknowledgement: no loss report
@@ -15,14 +16,17 @@ public final class GatewayCheck {
   private GatewayCheck() {}
 
   public static void install(SimulatedPair pair, Network network) {
+    var failoverEpoch = new AtomicLong();
+    pair.addRoleObserver((previous, next) -> {
+      if (SimulatedPair.isTakeover(previous, next)) {
+        failoverEpoch.set(next.epoch());
+      }
+    });
     network.addGatewayObserver((source, _, message) -> {
       if (message instanceof Envelope(_, WriteResponse response)
           && pair.findServer(source) != null) {
         Receipt receipt = response.receipt();
-        boolean replaced =
-            !response.duplicate()
-                && receipt.epoch() < pair.getRoles().getLastLossEpoch()
-                && pair.getRoles().abandonment() != null;
+        boolean replaced = !response.duplicate() && receipt.epoch() < failoverEpoch.get();
         if (replaced || pair.getLossReports().stream().anyMatch(report -> report.isLost(receipt))) {
           throw new AssertionError(
               "P7: the gateway on machine=%s sent %s after the failover"
