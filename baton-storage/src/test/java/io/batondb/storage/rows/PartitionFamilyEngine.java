@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +96,16 @@ final class PartitionFamilyEngine implements FileEngine {
                 .setAllowFAllocate(false)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL),
             path,
-            names.stream().map(name -> new ColumnFamilyDescriptor(name, familyOptions)).toList(),
+            names.stream()
+                .map(name ->
+                    new ColumnFamilyDescriptor(
+                        name,
+                        Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)
+                            ? new ColumnFamilyOptions(familyOptions)
+                                .setDisableAutoCompactions(false)
+                                .setLevel0FileNumCompactionTrigger(GROWTH_FACTOR)
+                            : familyOptions))
+                .toList(),
             handles);
     for (ColumnFamilyHandle handle : handles.subList(1, handles.size())) {
       addFamily(new String(handle.getName(), StandardCharsets.UTF_8), handle);
