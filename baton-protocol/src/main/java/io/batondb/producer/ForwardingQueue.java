@@ -78,6 +78,7 @@ final class ForwardingQueue implements Operation {
   private final Backoff backoff;
   private final Deque<Write> writes = new ArrayDeque<>(2);
   private int sentCount;
+  private boolean awaitsCredit;
   private @Nullable Route route;
   private long routeVersion = -1;
 
@@ -94,7 +95,7 @@ final class ForwardingQueue implements Operation {
       router.getOperations().add(this, Router.NO_DEADLINE);
     }
     writes.add(write);
-    if (backoff.isWaiting()) {
+    if (backoff.isWaiting() || awaitsCredit) {
       return;
     }
     if (routeVersion == router.getRouteVersion() && sentCount == writes.size() - 1) {
@@ -112,7 +113,13 @@ final class ForwardingQueue implements Operation {
     }
   }
 
+  @Override
+  public void onCredit() {
+    forwardWrites();
+  }
+
   private void forwardWrites() {
+    awaitsCredit = false;
     Route next = router.findWriteRoute(partition);
     if (route == null || next == null || sentCount == 0 || !route.keepsAttempts(next)) {
       route = next;
@@ -154,7 +161,10 @@ final class ForwardingQueue implements Operation {
         // A leader takes this version for the gateway's, and sends no earlier change.
         && request.catalogVersion() <= view.catalog().version()
         && !route.connection().isCongested()) {
-      sendAttempt(write, route, nowNanos);
+      awaitsCredit = awaitsCredit || !route.connection().writeCredits.tryAcquire(this);
+      if (!awaitsCredit) {
+        sendAttempt(write, route, nowNanos);
+      }
     } else if (write.isHeldTooLong(nowNanos)) {
       failWrite(
           write,
@@ -177,7 +187,10 @@ final class ForwardingQueue implements Operation {
     router.sendAttempt(
         attemptRoute,
         write.createAttempt(attemptRoute, nowNanos),
-        response -> receiveResponse(write, attemptNumber, attemptRoute, response));
+        response -> {
+          receiveResponse(write, attemptNumber, attemptRoute, response);
+          attemptRoute.connection().writeCredits.release();
+        });
   }
 
   /** Only the oldest write is hedged. If that wins over a silent connection, all take its route. */
@@ -273,6 +286,7 @@ final class ForwardingQueue implements Operation {
     supersedeAttempt(write);
     writes.remove(write);
     if (writes.isEmpty()) {
+      awaitsCredit = false;
       backoff.cancel();
       backoff.reset();
       router.getOperations().remove(this);

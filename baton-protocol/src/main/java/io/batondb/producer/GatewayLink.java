@@ -29,7 +29,7 @@ final class GatewayLink {
 
   private final Scheduler scheduler;
   private final ServerConnection.Host host;
-  private GatewayStatus status = new GatewayStatus(0, true);
+  private GatewayStatus status = new GatewayStatus(0, 1, true);
   private @Nullable Session session;
   private boolean hasClosed;
 
@@ -149,6 +149,7 @@ final class GatewayLink {
       if (message instanceof GatewayStatus next) {
         boolean wasAvailable = isAvailable();
         status = next;
+        connection.writeCredits.setLimit(next.writeLimit());
         if (wasAvailable != isAvailable()) {
           host.onStateChange();
         }

@@ -20,17 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The client leaves a gateway at once if another is healthier, or if another answers a probe
  * while the gateway's own is overdue. When all are equally slow, it therefore stays. Every other
- * move follows a random delay. See journal/gateways.md.
+ * move waits for the client's own tick. See journal/gateways.md.
  */
 final class GatewayTable {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
   private static final long MIN_PROBE_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_PROBE_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** The probe timeout halves after this time without a move, plus four times itself. */
-  private static final long PROBE_TIMEOUT_DECAY_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final long MAX_MOVE_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
+  /** Leaving a late gateway doubles the probe timeout for this time, plus twice the timeout. */
+  private static final long PROBE_TIMEOUT_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
 
   /** During this time, each connection that opens may replace the first choice at once. */
   private static final long START_NANOS = Duration.ofSeconds(1).toNanos();
@@ -59,9 +57,9 @@ final class GatewayTable {
 
   private @Nullable GatewayLink current;
   private long moveCount;
-  private long moveDueNanos = Router.NO_DEADLINE;
+
   private long probeTimeoutNanos = MIN_PROBE_TIMEOUT_NANOS;
-  private long probeTimeoutChangeNanos;
+  private long probeTimeoutResetNanos;
   private boolean probeScheduled;
 
   GatewayTable(
@@ -118,7 +116,6 @@ final class GatewayTable {
     }
     current = next;
     moveCount++;
-    moveDueNanos = Router.NO_DEADLINE;
     if (previous != null) {
       previous.connection.setDeferRoles(true);
     }
@@ -181,16 +178,9 @@ final class GatewayTable {
   /** Must be called every {@link ServerConnection#TICK_INTERVAL}. */
   void maintainLinks() {
     clusters.values().forEach(cluster -> cluster.maintainLinks(current));
-    long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - probeTimeoutChangeNanos > PROBE_TIMEOUT_DECAY_NANOS + 4 * probeTimeoutNanos) {
-      setProbeTimeout(probeTimeoutNanos / 2);
-    }
+
     GatewayLink best = findBestLink();
-    if (best == null || best.equals(current)) {
-      moveDueNanos = Router.NO_DEADLINE;
-    } else if (moveDueNanos == Router.NO_DEADLINE) {
-      moveDueNanos = nowNanos + scheduler.getRandom().nextLong(MAX_MOVE_DELAY_NANOS);
-    } else if (nowNanos >= moveDueNanos && !best.isProbing()) {
+    if (best != null && !best.equals(current) && !best.isProbing()) {
       // An idle connection may have died unnoticed.
       best.sendProbe(() -> {
         if (best.equals(findBestLink())) {
@@ -199,11 +189,6 @@ final class GatewayTable {
         }
       });
     }
-  }
-
-  private void setProbeTimeout(long nanos) {
-    probeTimeoutNanos = Math.max(MIN_PROBE_TIMEOUT_NANOS, Math.min(MAX_PROBE_TIMEOUT_NANOS, nanos));
-    probeTimeoutChangeNanos = scheduler.getNanoTime();
   }
 
   /** Must follow each request. Probes run while any is unanswered, and a fast one causes none. */
@@ -232,14 +217,21 @@ final class GatewayTable {
   }
 
   private boolean isOverdue(GatewayLink link) {
-    return link.getProbeDelayNanos() > probeTimeoutNanos;
+    return link.getProbeDelayNanos() > getProbeTimeoutNanos();
+  }
+
+  private long getProbeTimeoutNanos() {
+    return scheduler.getNanoTime() < probeTimeoutResetNanos
+        ? probeTimeoutNanos
+        : MIN_PROBE_TIMEOUT_NANOS;
   }
 
   private void leaveIfOverdue(GatewayLink link, GatewayLink next) {
     if (link.equals(current) && isOverdue(link)) {
-      // The probe may only be queued behind the client's own requests, which would follow each
-      // move.
-      setProbeTimeout(2 * probeTimeoutNanos);
+      // The probe may only be queued behind the client's own requests, which follow each move.
+      probeTimeoutNanos = Math.min(MAX_PROBE_TIMEOUT_NANOS, 2 * getProbeTimeoutNanos());
+      probeTimeoutResetNanos =
+          scheduler.getNanoTime() + PROBE_TIMEOUT_MEMORY_NANOS + 2 * probeTimeoutNanos;
       getCluster(link).recordSlowness(link.server);
       moveTo(next);
       // The client does not return before the gateway has answered.

@@ -5,6 +5,11 @@ interface Operation {
   /** Called after a push, or a change of a connection's state, that may have changed a route. */
   void onRouteChange();
 
+  /** Called when a connection that has refused a credit has one again. */
+  default void onCredit() {
+    onRouteChange();
+  }
+
   /** Fails the work whose deadline is at or before {@code nowNanos}. */
   void expire(long nowNanos);
 

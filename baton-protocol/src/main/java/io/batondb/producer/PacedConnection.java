@@ -23,7 +23,7 @@ public class PacedConnection implements Connection {
   /** A larger batch saves no further packets. */
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
-  /** The {@link FlushPacer}'s last window in which this connection had a request. */
+  /** The {@link SendPacer}'s last window in which this connection had a request. */
   long lastActiveWindow;
 
   private final Scheduler scheduler;

@@ -10,8 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Dials connections whose flushes one {@link FlushPacer} limits. */
-public record PacedTransport(Transport transport, Scheduler scheduler, FlushPacer pacer)
+/** Dials connections whose flushes one {@link SendPacer} limits. */
+public record PacedTransport(Transport transport, Scheduler scheduler, SendPacer pacer)
     implements Transport {
   @Override
   public Connection connect(String address, Lane lane, ConnectionListener listener) {

@@ -344,6 +344,9 @@ public final class ProducerPipeline {
           backoff.scheduleRetry(this::advanceWindow);
           return;
         }
+        if (!next.connection().writeCredits.tryAcquire(operation)) {
+          return;
+        }
         if (tracer != null) {
           tracer.recordAttempt(pending, next, nowNanos);
         }
@@ -390,7 +393,10 @@ public final class ProducerPipeline {
     router.sendAttempt(
         attemptRoute,
         createRequest(attemptRoute, index),
-        response -> receiveResponse(attempt, response));
+        response -> {
+          receiveResponse(attempt, response);
+          attemptRoute.connection().writeCredits.release();
+        });
   }
 
   private WriteRequest createRequest(Route attemptRoute, int index) {

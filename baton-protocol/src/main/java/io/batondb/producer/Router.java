@@ -129,9 +129,12 @@ public final class Router {
     pathChoice = choice;
   }
 
-  /** For a gateway: every server pushes each change at once, and is pinged also while idle. */
-  public void subscribeEagerly() {
-    routingTable.subscribeEagerly();
+  /**
+   * Lets every server push each change at once, pings it also while idle, and limits the writes in
+   * flight to it.
+   */
+  public void actAsGateway() {
+    routingTable.actAsGateway();
   }
 
   /** Returns whether most servers of the cluster that owns the epoch are responsive. */

@@ -25,6 +25,12 @@ final class RoutingTable {
   /** Servers whose round trips differ by less than this share the load. */
   private static final long ROUND_TRIP_TOLERANCE_NANOS = Duration.ofMillis(5).toNanos();
 
+  /**
+   * From all gateways of a cluster together. They fit its inbox, and cover the pause of a
+   * switchover.
+   */
+  private static final int FORWARDED_WRITES_PER_SERVER = 16_384;
+
   private final @Nullable String pinnedCluster;
   private final Scheduler scheduler;
   private final Function<String, ServerConnection> createConnection;
@@ -35,7 +41,7 @@ final class RoutingTable {
   /** A random number, which spreads the clients' choices over the servers. */
   private int selectionOffset = -1;
 
-  private boolean eager;
+  private boolean gateway;
 
   RoutingTable(
       @Nullable String pinnedCluster,
@@ -55,7 +61,7 @@ final class RoutingTable {
     if (connection == null) {
       connection = createConnection.apply(address);
       connectionsByAddress.put(address, connection);
-      if (eager) {
+      if (gateway) {
         connection.watchWhileIdle();
       }
       connection.connect();
@@ -83,6 +89,10 @@ final class RoutingTable {
               .map(server -> ensureConnection(server.address()))
               .toList();
       connections.forEach(connection -> connection.setClusterConnections(connections));
+      if (gateway) {
+        connections.forEach(connection ->
+            connection.writeCredits.setLimit(FORWARDED_WRITES_PER_SERVER / connections.size()));
+      }
     }
     connectionsByAddress.keySet().removeAll(unused.keySet());
     unused.values().forEach(ServerConnection::close);
@@ -95,12 +105,13 @@ final class RoutingTable {
   private void selectRoleSource(List<ServerInfo> servers) {
     for (int index = 0; index < servers.size(); index++) {
       ensureConnection(servers.get(index).address())
-          .setDeferRoles(!eager && index != selectionOffset % servers.size());
+          .setDeferRoles(!gateway && index != selectionOffset % servers.size());
     }
   }
 
-  void subscribeEagerly() {
-    eager = true;
+  /** See {@link Router#actAsGateway}. */
+  void actAsGateway() {
+    gateway = true;
   }
 
   boolean reachesMajority(List<ServerInfo> servers) {

@@ -70,6 +70,8 @@ final class ServerConnection implements ConnectionListener {
     void onDisconnect();
   }
 
+  final WriteCredits writeCredits = new WriteCredits();
+
   private final String address;
   private final Scheduler scheduler;
   private final Transport transport;

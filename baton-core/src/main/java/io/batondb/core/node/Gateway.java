@@ -4,10 +4,10 @@ import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.common.Responder;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Expiry;
-import io.batondb.producer.FlushPacer;
 import io.batondb.producer.PacedTransport;
 import io.batondb.producer.PathChoice;
 import io.batondb.producer.Router;
+import io.batondb.producer.SendPacer;
 import io.batondb.producer.WriteForwarder;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -66,7 +66,7 @@ public final class Gateway implements ConnectionListener {
   private final GatewaySettings settings;
   private final Subscriptions subscriptions;
   private final ResponseBudget responseBudget;
-  private final FlushPacer clientPacer;
+  private final SendPacer clientPacer;
   private final Map<Connection, GatewaySession> sessions = new LinkedHashMap<>();
   private @Nullable PairView serverView;
   private @Nullable Upstream upstream;
@@ -85,7 +85,7 @@ public final class Gateway implements ConnectionListener {
     this.transport = transport;
     subscriptions = new Subscriptions(scheduler);
     responseBudget = new ResponseBudget(settings.capacityBytes());
-    clientPacer = new FlushPacer(scheduler, settings.clientFlushesPerSecond(), MAX_CLIENT_INTERVAL);
+    clientPacer = new SendPacer(scheduler, settings.clientFlushesPerSecond(), MAX_CLIENT_INTERVAL);
   }
 
   /** Receives each view of the gateway's own server, which names the pair and the first address. */
@@ -104,12 +104,12 @@ public final class Gateway implements ConnectionListener {
       upstream.router().setSeeds(List.of(self.address()));
     } else if (!sessions.isEmpty()
         || PathChoice.BY_CLUSTER_SIZE.usesGateways(serverView.topology())) {
-      var pacer = new FlushPacer(scheduler, settings.leaderFlushesPerSecond(), MAX_LEADER_INTERVAL);
+      var pacer = new SendPacer(scheduler, settings.leaderFlushesPerSecond(), MAX_LEADER_INTERVAL);
       var router =
           new Router(
               List.of(self.address()), scheduler, new PacedTransport(transport, scheduler, pacer));
       router.requirePair(serverView.roles().pairId());
-      router.subscribeEagerly();
+      router.actAsGateway();
       router.addViewListener(this::publishView);
       upstream = new Upstream(router, new WriteForwarder(router), self.id());
       router.start();
@@ -167,7 +167,7 @@ public final class Gateway implements ConnectionListener {
   public void onMessage(Connection connection, Message message) {
     GatewaySession session = sessions.get(connection);
     if (session == null) {
-      session = new GatewaySession(connection, scheduler, clientPacer);
+      session = new GatewaySession(connection, scheduler, clientPacer, settings.writeLimit());
       sessions.put(connection, session);
       connectIfNeeded();
     }

@@ -1,7 +1,7 @@
 package io.batondb.core.node;
 
-import io.batondb.producer.FlushPacer;
 import io.batondb.producer.PacedConnection;
+import io.batondb.producer.SendPacer;
 import io.batondb.protocol.message.GatewayStatus;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.Scheduler;
@@ -11,14 +11,21 @@ final class GatewaySession extends PacedConnection {
   /** The interval fluctuates, and a smaller change is not worth a message. */
   private static final int MIN_ANNOUNCED_CHANGE_MICROS = 2000;
 
+  private static final int MIN_WRITE_LIMIT = 32;
+
   boolean connected = true;
-  private final FlushPacer pacer;
+  private final SendPacer pacer;
+  private final int sharedWriteLimit;
   private int unansweredCount;
   private int announcedIntervalMicros;
+  private int announcedWriteLimit;
 
-  GatewaySession(Connection connection, Scheduler scheduler, FlushPacer pacer) {
+  /** The active clients get equal parts of {@code sharedWriteLimit}. */
+  GatewaySession(
+      Connection connection, Scheduler scheduler, SendPacer pacer, int sharedWriteLimit) {
     super(connection, scheduler, pacer::getIntervalNanos);
     this.pacer = pacer;
+    this.sharedWriteLimit = sharedWriteLimit;
   }
 
   void countRequest() {
@@ -33,15 +40,22 @@ final class GatewaySession extends PacedConnection {
 
   void sendStatus(boolean available) {
     announcedIntervalMicros = getIntervalMicros();
-    send(new GatewayStatus(announcedIntervalMicros, available));
+    announcedWriteLimit = getWriteLimit();
+    send(new GatewayStatus(announcedIntervalMicros, announcedWriteLimit, available));
   }
 
   void sendStatusIfOutdated(boolean available) {
     int intervalMicros = getIntervalMicros();
     if (Math.abs(intervalMicros - announcedIntervalMicros) >= MIN_ANNOUNCED_CHANGE_MICROS
-        || (intervalMicros == 0 && announcedIntervalMicros > 0)) {
+        || (intervalMicros == 0 && announcedIntervalMicros > 0)
+        || Math.abs(getWriteLimit() - announcedWriteLimit) > announcedWriteLimit / 3) {
       sendStatus(available);
     }
+  }
+
+  private int getWriteLimit() {
+    return Math.max(
+        MIN_WRITE_LIMIT, sharedWriteLimit / Math.max(1, pacer.getActiveConnectionCount()));
   }
 
   private int getIntervalMicros() {

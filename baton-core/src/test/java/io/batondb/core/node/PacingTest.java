@@ -2,7 +2,7 @@ package io.batondb.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.producer.FlushPacer;
+import io.batondb.producer.SendPacer;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Ping;
@@ -22,12 +22,12 @@ class PacingTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final SplittableRandom random = new SplittableRandom(1);
-  private final FlushPacer pacer =
-      new FlushPacer(scheduler, FLUSHES_PER_SECOND, Duration.ofMillis(20));
+  private final SendPacer pacer =
+      new SendPacer(scheduler, FLUSHES_PER_SECOND, Duration.ofMillis(20));
   private final List<RecordingConnection> sockets =
       Stream.generate(RecordingConnection::new).limit(16).toList();
   private final List<GatewaySession> sessions =
-      sockets.stream().map(socket -> new GatewaySession(socket, scheduler, pacer)).toList();
+      sockets.stream().map(socket -> new GatewaySession(socket, scheduler, pacer, 1)).toList();
   private final long[] sentCounts = new long[sockets.size()];
   private final long[] receivedCounts = new long[sockets.size()];
 

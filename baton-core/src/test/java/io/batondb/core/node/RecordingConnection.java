@@ -9,6 +9,7 @@ import java.util.List;
 /** Keeps what is sent, and reports a send queue of a chosen size. */
 public final class RecordingConnection implements Connection {
   long queuedBytes;
+  Caller caller = Caller.UNRESTRICTED;
   final List<Message> messages = new ArrayList<>();
 
   @Override
@@ -33,7 +34,7 @@ public final class RecordingConnection implements Connection {
 
   @Override
   public Caller getCaller() {
-    return Caller.UNRESTRICTED;
+    return caller;
   }
 
   @Override

@@ -6,7 +6,9 @@ import io.batondb.protocol.Message;
  * A gateway sends this before it answers a {@link Subscribe}, and again when it changes.
  *
  * @param flushIntervalMicros the client should flush the connection at most once in this time
+ * @param writeLimit the client should have at most this many unanswered writes on the connection
  * @param available false if the server is stopping, or reaches no majority of the Active's servers.
  *     The gateway still serves requests, but the client should use another one.
  */
-public record GatewayStatus(int flushIntervalMicros, boolean available) implements Message {}
+public record GatewayStatus(int flushIntervalMicros, int writeLimit, boolean available)
+    implements Message {}

@@ -14,8 +14,11 @@ final class GatewayFormats {
             64,
             GatewayStatus.class,
             (status, buffer) ->
-                buffer.writeInt(status.flushIntervalMicros()).writeBoolean(status.available()),
-            buffer -> new GatewayStatus(buffer.readInt(), buffer.readBoolean()))
+                buffer
+                    .writeInt(status.flushIntervalMicros())
+                    .writeInt(status.writeLimit())
+                    .writeBoolean(status.available()),
+            buffer -> new GatewayStatus(buffer.readInt(), buffer.readInt(), buffer.readBoolean()))
         .addBinary(65, LeaseRequest.class, (request, buffer) -> {}, buffer -> new LeaseRequest())
         .addBinary(
             66,

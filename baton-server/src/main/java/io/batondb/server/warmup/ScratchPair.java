@@ -5,6 +5,8 @@ import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.Disk;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.PeerMessages;
+import io.batondb.core.node.Gateway;
+import io.batondb.core.node.GatewaySettings;
 import io.batondb.core.node.Node;
 import io.batondb.core.node.NodeEnvironment;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -33,7 +35,12 @@ final class ScratchPair implements AutoCloseable, Disk {
   private static final long MEMORY_BYTES = 128 << 20;
   private static final int SEGMENT_BYTES = 8 << 20;
 
+  /** The budgets are low, so that the flushes are paced. */
+  private static final GatewaySettings GATEWAY_SETTINGS =
+      new GatewaySettings(MEMORY_BYTES / 8, 4096, 500, 2000);
+
   private final NettyRuntime runtime;
+  private final NettyRuntime gatewayRuntime;
   private final List<Runnable> closeActions = new ArrayList<>();
   private final Consumer<Throwable> onFailure;
 
@@ -41,6 +48,10 @@ final class ScratchPair implements AutoCloseable, Disk {
     runtime = NettyRuntime.create("warm-up-owner", PeerMessages.CODEC, 1, Map.of(), security);
     this.onFailure = onFailure;
     runtime.setFatalHandler(onFailure);
+    gatewayRuntime =
+        NettyRuntime.create("warm-up-gateway", PeerMessages.CODEC, 0, Map.of(), security);
+    gatewayRuntime.setFatalHandler(onFailure);
+    closeActions.add(gatewayRuntime::close);
   }
 
   /** Starts the servers, and returns their addresses. */
@@ -48,6 +59,14 @@ final class ScratchPair implements AutoCloseable, Disk {
     var roleStore = new ScratchRoleStore(runtime.getScheduler());
     var codecPool = new ThreadedCodecPool(runtime.getScheduler());
     closeActions.add(codecPool::close);
+    // One gateway serves the addresses of both servers.
+    var gateway =
+        new Gateway(
+            CLUSTERS.getFirst(),
+            GATEWAY_SETTINGS,
+            gatewayRuntime.getScheduler(),
+            gatewayRuntime.getTransport());
+    runtime.setGateway(gatewayRuntime, gateway);
     var servers = new ArrayList<ServerInfo>();
     var nodes = new ArrayList<Node>();
     for (String name : CLUSTERS) {
@@ -81,6 +100,10 @@ final class ScratchPair implements AutoCloseable, Disk {
       String address = runtime.listenOnLoopback(nodes.getLast());
       servers.add(new ServerInfo(nodes.size(), name, name, name, address, "http://" + address));
     }
+    nodes
+        .getFirst()
+        .addViewListener(
+            view -> gatewayRuntime.getScheduler().execute(() -> gateway.setServerView(view)));
     List<RoleStore.Operation> creation =
         Documents.createPair("warm-up", "warm-up", CLUSTERS.getFirst(), servers, PARTITION_COUNT);
     runtime

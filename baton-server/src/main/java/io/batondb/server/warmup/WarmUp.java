@@ -4,6 +4,7 @@ import io.batondb.client.ClientCore;
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
 import io.batondb.producer.Destination;
+import io.batondb.producer.PathChoice;
 import io.batondb.producer.Router;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.Transition;
@@ -28,9 +29,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 
 /**
- * Runs writes, reads and two switchovers against a {@link ScratchPair}. A Standby never executes
- * its write path, so without this it would run the whole load of its first switchover in the
- * interpreter. See journal/switchover-wait.md.
+ * Runs writes, reads and two switchovers against a {@link ScratchPair}, directly and through a
+ * gateway. A Standby never executes its write path, so without this it would run the whole load of
+ * its first switchover in the interpreter. See journal/switchover-wait.md.
  */
 public final class WarmUp {
   private static final int CLIENT_COUNT = 64;
@@ -69,6 +70,9 @@ public final class WarmUp {
             .limit(CLIENT_COUNT)
             .toList();
     router = routers.getFirst();
+    for (int index = 1; index < CLIENT_COUNT; index += 2) {
+      routers.get(index).setPathChoice(PathChoice.GATEWAYS);
+    }
     runtime
         .getScheduler()
         .execute(() -> {

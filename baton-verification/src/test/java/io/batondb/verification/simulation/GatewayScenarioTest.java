@@ -28,6 +28,7 @@ import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Clients of clusters of six servers, which use gateways by default. All times are virtual. */
 class GatewayScenarioTest {
@@ -120,6 +122,35 @@ class GatewayScenarioTest {
 
     assertThat(client.measureMaxWait(Duration.ofSeconds(5))).isLessThan(Duration.ofMillis(2500));
     assertThat(client.gateway.getInfo().cluster()).isEqualTo(EAST);
+  }
+
+  @SeededTest
+  void burstWaitsInTheClientForCredits(long seed) {
+    Simulation simulation = startSimulation(seed);
+    var client = new TimedClient(simulation, EAST);
+    // These gateways give a client 32 credits.
+    simulation.getPair().getServers().stream()
+        .filter(server -> server.getInfo().id() % 2 == 1)
+        .forEach(client::blockServer);
+    client.measureMaxWait(Duration.ofSeconds(20));
+    var unansweredCounts = new ArrayList<>(List.of(0));
+    simulation
+        .getNetwork()
+        .addGatewayObserver((_, _, message) -> {
+          if (message instanceof Envelope(_, Message body)
+              && (body instanceof WriteRequest || body instanceof WriteResponse)) {
+            unansweredCounts.add(
+                unansweredCounts.getLast() + (body instanceof WriteRequest ? 1 : -1));
+          }
+        });
+
+    var writes =
+        LongStream.range(0, 500)
+            .mapToObj(id -> client.core.put(TimedClient.TABLE, Map.of("id", id)))
+            .toList();
+
+    assertThat(writes.stream().map(simulation::awaitResult)).doesNotHaveDuplicates();
+    assertThat(Collections.max(unansweredCounts)).isEqualTo(32);
   }
 
   @SeededTest

@@ -39,7 +39,7 @@ public final class SimulatedServer {
 
   /** The few requests of a simulation exceed these budgets. */
   private static final GatewaySettings PACED_GATEWAY =
-      new GatewaySettings(UNPACED_GATEWAY.capacityBytes(), 10, 10);
+      new GatewaySettings(UNPACED_GATEWAY.capacityBytes(), 1, 10, 10);
 
   private record Incarnation(
       SimulatedProcess process,

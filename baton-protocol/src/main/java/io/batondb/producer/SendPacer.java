@@ -7,7 +7,7 @@ import java.time.Duration;
  * Derives the flush interval of a group of connections from their traffic, so that the group's
  * flushes stay near a budget. Below the budget, the interval is 0. See journal/gateways.md.
  */
-public final class FlushPacer {
+public final class SendPacer {
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
 
   private final Scheduler scheduler;
@@ -18,9 +18,10 @@ public final class FlushPacer {
   private int messageCount;
   private int connectionCount;
   private long intervalNanos;
+  private int activeConnectionCount;
 
   /** {@code flushesPerSecond} is the budget of all connections together. */
-  public FlushPacer(Scheduler scheduler, int flushesPerSecond, Duration maxInterval) {
+  public SendPacer(Scheduler scheduler, int flushesPerSecond, Duration maxInterval) {
     this.scheduler = scheduler;
     budgetPeriodNanos = Duration.ofSeconds(1).toNanos() / flushesPerSecond;
     maxIntervalNanos = maxInterval.toNanos();
@@ -29,6 +30,11 @@ public final class FlushPacer {
 
   public long getIntervalNanos() {
     return intervalNanos;
+  }
+
+  /** Returns how many connections had a request in the last window. */
+  public int getActiveConnectionCount() {
+    return activeConnectionCount;
   }
 
   /** Counts one request on {@code connection}. */
@@ -43,6 +49,7 @@ public final class FlushPacer {
               connectionCount * Math.max(0, budgetPeriodNanos - messagePeriodNanos));
       windowStartNanos = nowNanos;
       windowNumber++;
+      activeConnectionCount = connectionCount;
       messageCount = 0;
       connectionCount = 0;
     }
