@@ -6,7 +6,7 @@ import io.batondb.protocol.cluster.Topology;
 public enum PathChoice {
   /** For producers that fill batches by themselves, and for requests to a given server. */
   DIRECT,
-  /** For an application's client. */
+  /** For an application's client: gateways in a large pair, unless the client itself is busy. */
   BY_CLUSTER_SIZE,
   /** Lets tests and benchmarks use gateways on a small pair. */
   GATEWAYS;

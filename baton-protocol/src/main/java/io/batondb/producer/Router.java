@@ -4,30 +4,22 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.RelayRequest;
-import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Catalog;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,33 +36,11 @@ public final class Router {
   /** A larger request waits for a direct connection. */
   private static final int MAX_RELAYED_BYTES = 2 << 20;
 
-  /** With more seed addresses, a client probably needs none of them for longer. */
-  private static final int MAX_SEEDS_DIALED_TOGETHER = 10;
-
-  private static final int SEED_SAMPLE_SIZE = 3;
-
-  private List<String> seeds;
-  private PathChoice pathChoice = PathChoice.DIRECT;
-
-  /** Null while requests go directly. Otherwise {@link #routingTable} has only seeds. */
-  private @Nullable GatewayTable gateways;
-
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final RoutingRules rules;
   private final Scheduler scheduler;
-  private final ViewTracker viewTracker = new ViewTracker();
-  private final RoutingTable routingTable;
   private final OperationSet operations;
-  private final List<Consumer<PairView>> viewListeners = new CopyOnWriteArrayList<>();
-  private Scheduler.@Nullable Cancellable tickTimer;
-  private final Transport transport;
-
-  /** Null once the pair is known. */
-  private @Nullable PairSelection pairSelection;
-
-  private long seedAnswerDeadlineNanos = NO_DEADLINE;
-  private long routeVersion;
-  private boolean closed;
+  private final PairConnections connections;
 
   /** Creates a router that follows the Active. {@code seeds} are {@code host:port} addresses. */
   public Router(List<String> seeds, Scheduler scheduler, Transport transport) {
@@ -89,21 +59,12 @@ public final class Router {
       @Nullable String pinnedCluster,
       Scheduler scheduler,
       Transport transport) {
-    if (seeds.isEmpty()) {
-      throw BatonException.invalid("seeds is empty; expected at least one host:port");
-    }
-    this.seeds = List.copyOf(seeds);
     rules = new RoutingRules(pinnedCluster);
     this.scheduler = scheduler;
     operations = new OperationSet(scheduler);
-    this.transport = transport;
-    pairSelection = new PairSelection(seeds);
-    routingTable =
-        new RoutingTable(
-            pinnedCluster,
-            scheduler,
-            address ->
-                new ServerConnection(address, scheduler, transport, new ConnectionHost(address)));
+    connections =
+        new PairConnections(
+            seeds, pinnedCluster, scheduler, transport, operations::notifyRouteChange);
   }
 
   /**
@@ -111,13 +72,12 @@ public final class Router {
    * PairSelection} decides.
    */
   public void requirePair(String pairId) {
-    viewTracker.requirePair(pairId);
-    pairSelection = null;
+    connections.requirePair(pairId);
   }
 
   /** Refuses the seeds of a pair with another name. Must precede {@link #start}. */
   public void requirePairName(String pairName) {
-    Objects.requireNonNull(pairSelection).requirePairName(pairName);
+    connections.requirePairName(pairName);
   }
 
   /** The default is DIRECT. Must precede {@link #start}, and needs a router that is not pinned. */
@@ -126,7 +86,7 @@ public final class Router {
       throw new IllegalStateException(
           "a gateway does not keep to pinnedCluster=" + rules.pinnedCluster());
     }
-    pathChoice = choice;
+    connections.setPathChoice(choice);
   }
 
   /**
@@ -134,118 +94,30 @@ public final class Router {
    * flight to it.
    */
   public void actAsGateway() {
-    routingTable.actAsGateway();
+    connections.routingTable.actAsGateway();
   }
 
   /** Returns whether most servers of the cluster that owns the epoch are responsive. */
   public boolean reachesOwnerMajority() {
     PairView view = getView();
     return view != null
-        && routingTable.reachesMajority(view.topology().getServers(view.roles().getOwner()));
-  }
-
-  private List<ServerConnection> getConnections() {
-    return gateways == null
-        ? routingTable.getConnections()
-        : Stream.concat(gateways.getConnections().stream(), routingTable.getConnections().stream())
-            .toList();
+        && connections.routingTable.reachesMajority(
+            view.topology().getServers(view.roles().getOwner()));
   }
 
   /** Returns what is wrong with the connections that are down. */
   public List<String> describeProblems() {
-    String seedProblem = pairSelection == null ? null : pairSelection.describeProblem();
-    return Stream.concat(
-            Stream.ofNullable(seedProblem), RoutingErrors.describeProblems(getConnections()))
-        .toList();
+    return connections.describeProblems();
   }
 
   /** Replaces the seeds. They are dialed whenever no server is connected. */
   public void setSeeds(List<String> nextSeeds) {
-    seeds = List.copyOf(nextSeeds);
+    connections.setSeeds(nextSeeds);
   }
 
   /** Connects to the seeds. */
   public void start() {
-    dialSeeds();
-    scheduleTick();
-  }
-
-  /** Every server may have moved, and a seed's name may lead to new addresses. */
-  private boolean needsSeeds() {
-    return !closed
-        && (pairSelection != null
-            || (getConnections().stream().noneMatch(ServerConnection::isEstablished)
-                && (gateways == null || gateways.isDown())));
-  }
-
-  /** One answer usually identifies the pair, so a client with many seeds dials a few per call. */
-  private void dialSeeds() {
-    int maxConnectionCount = routingTable.getConnections().size() + SEED_SAMPLE_SIZE;
-    for (String seed : orderSeeds(seeds)) {
-      transport.resolveEndpoints(
-          seed,
-          endpoints -> {
-            if (pairSelection != null) {
-              pairSelection.setEndpoints(seed, endpoints);
-            }
-            boolean sampled = isSampled(seeds) || isSampled(endpoints);
-            for (String endpoint : orderSeeds(endpoints)) {
-              if (needsSeeds()
-                  && (!sampled || routingTable.getConnections().size() < maxConnectionCount)) {
-                routingTable.ensureConnection(endpoint);
-              }
-            }
-          });
-    }
-  }
-
-  private boolean isSampled(List<String> addresses) {
-    return pathChoice != PathChoice.DIRECT && addresses.size() > MAX_SEEDS_DIALED_TOGETHER;
-  }
-
-  private List<String> orderSeeds(List<String> addresses) {
-    var ordered = new ArrayList<>(addresses);
-    for (int index = isSampled(addresses) ? ordered.size() - 1 : 0; index > 0; index--) {
-      Collections.swap(ordered, index, scheduler.getRandom().nextInt(index + 1));
-    }
-    return ordered;
-  }
-
-  /** Builds the first view from the seeds' answers, as soon as they identify one pair. */
-  private void trySelectPair() {
-    PairSelection selection = pairSelection;
-    if (selection == null || closed) {
-      return;
-    }
-    List<ServerConnection> connections = routingTable.getConnections();
-    boolean waitEnded =
-        scheduler.getNanoTime() >= seedAnswerDeadlineNanos
-            || connections.stream()
-                .filter(connection -> !connection.isFirstDialPending())
-                .map(ServerConnection::getAddress)
-                .toList()
-                .containsAll(selection.listEndpoints());
-    PairView selected = selection.selectPair(waitEnded, !transport.getGrants().isEmpty());
-    if (selected == null) {
-      return;
-    }
-    requirePair(selected.roles().pairId());
-    var documents =
-        new ArrayList<Message>(List.of(selected.roles(), selected.topology(), selected.catalog()));
-    for (ServerConnection connection : connections) {
-      List<Message> answer = selection.getDocuments(connection.getAddress());
-      String mismatch = answer.isEmpty() ? null : viewTracker.findMismatch(answer.get(0));
-      if (mismatch == null) {
-        documents.addAll(answer);
-      } else {
-        connection.disconnect(mismatch);
-      }
-    }
-    documents.forEach(this::applyPush);
-    // Their leaderships arrived before there was a view.
-    connections.stream()
-        .filter(ServerConnection::isEstablished)
-        .forEach(ServerConnection::subscribe);
+    connections.start();
   }
 
   /**
@@ -253,13 +125,7 @@ public final class Router {
    * passed.
    */
   public void close() {
-    closed = true;
-    routeVersion++;
-    if (tickTimer != null) {
-      tickTimer.cancel();
-    }
-    operations.close();
-    getConnections().forEach(ServerConnection::close);
+    connections.close(operations::close);
   }
 
   public Scheduler getScheduler() {
@@ -276,7 +142,7 @@ public final class Router {
    * Returns the newest view, or null until a server has answered. No version in it ever decreases.
    */
   public @Nullable PairView getView() {
-    return viewTracker.getView();
+    return connections.getView();
   }
 
   /** Passes the view to {@code onView} as soon as there is one, or fails with UNAVAILABLE. */
@@ -291,8 +157,7 @@ public final class Router {
 
   /** Passes every later view to {@code listener}, before any request is resent because of it. */
   public Scheduler.Cancellable addViewListener(Consumer<PairView> listener) {
-    viewListeners.add(listener);
-    return () -> viewListeners.remove(listener);
+    return connections.addViewListener(listener);
   }
 
   /**
@@ -305,7 +170,10 @@ public final class Router {
         ? null
         : view.topology()
             .findServer(
-                routingTable.getLeaderTable(cluster).selectLeaderId(view.topology(), partition));
+                connections
+                    .routingTable
+                    .getLeaderTable(cluster)
+                    .selectLeaderId(view.topology(), partition));
   }
 
   /**
@@ -402,7 +270,7 @@ public final class Router {
    */
   public @Nullable BatonException findWriteRefusal(long requiredEpoch) {
     PairView view = getView();
-    if (pathChoice != PathChoice.DIRECT && requiredEpoch != PartitionWrite.ANY_EPOCH) {
+    if (connections.mayUseGateways() && requiredEpoch != PartitionWrite.ANY_EPOCH) {
       return BatonException.invalid("a gateway does not keep to requiredEpoch=%d", requiredEpoch);
     }
     return view == null ? null : rules.findWriteRefusal(view.roles(), requiredEpoch);
@@ -414,7 +282,7 @@ public final class Router {
 
   /** Returns a number that changes whenever {@link #findWriteRoute} may give another result. */
   long getRouteVersion() {
-    return routeVersion;
+    return connections.getRouteVersion();
   }
 
   HedgePolicy getHedgePolicy() {
@@ -423,7 +291,7 @@ public final class Router {
 
   /** See {@link RoutingTable#findRelayRoute}. */
   @Nullable Route findRelayRoute(int partition, Route lateRoute, int hedgeIndex) {
-    return routingTable.findRelayRoute(
+    return connections.routingTable.findRelayRoute(
         Objects.requireNonNull(getView()).topology(), partition, lateRoute, hedgeIndex);
   }
 
@@ -443,12 +311,7 @@ public final class Router {
       Collection<ServerConnection> avoided) {
     int partition = getPartition(request);
     rules.validateDestination(view, destination, partition);
-    if (closed) {
-      return null;
-    }
-    return gateways != null
-        ? gateways.findRoute(destination, avoided)
-        : routingTable.findRoute(view, destination, partition, avoided);
+    return connections.findRoute(view, destination, partition, avoided);
   }
 
   /**
@@ -457,16 +320,19 @@ public final class Router {
    */
   @Nullable Route findWriteRoute(int partition) {
     PairView view = getView();
-    if (closed || view == null) {
+    if (view == null) {
       return null;
     }
     Destination destination = rules.findWriteDestination(view.roles());
     if (destination == null) {
       return null;
     }
-    return gateways != null
-        ? gateways.findRoute(Destination.OWNER_LEADER, List.of())
-        : routingTable.findRoute(view, destination, partition, List.of());
+    // A gateway finds the target of a switchover by itself.
+    return connections.findRoute(
+        view,
+        connections.usesGateways() ? Destination.OWNER_LEADER : destination,
+        partition,
+        List.of());
   }
 
   private static int getPartition(Message request) {
@@ -480,9 +346,7 @@ public final class Router {
 
   void sendAttempt(Route route, Message request, Consumer<Message> onResponse) {
     int partition = getPartition(request);
-    if (gateways != null) {
-      gateways.startProbes();
-    }
+    connections.recordRequest(request);
     route
         .connection()
         .send(
@@ -493,11 +357,11 @@ public final class Router {
               if (response instanceof Failure failure
                   && failure.code() == ErrorCode.NOT_LEADER
                   && !route.gateway()) {
-                routeVersion++;
+                connections.invalidateRoutes();
                 if (!isRelayable(request)) {
-                  routingTable.expediteReconnect((int) failure.detail());
+                  connections.routingTable.expediteReconnect((int) failure.detail());
                 }
-                routingTable.applyHint(
+                connections.routingTable.applyHint(
                     Objects.requireNonNull(getView()).topology(),
                     partition,
                     route.connection(),
@@ -520,138 +384,8 @@ public final class Router {
 
   /** Returns the error for a request that had no effect by its deadline. */
   public BatonException createTimeoutException(@Nullable Failure lastFailure) {
-    return closed
+    return connections.isClosed()
         ? new BatonException(ErrorCode.UNAVAILABLE, "the client is closed")
         : RoutingErrors.createTimeout(lastFailure, getView(), describeProblems());
-  }
-
-  private void scheduleTick() {
-    tickTimer =
-        scheduler.schedule(
-            ServerConnection.TICK_INTERVAL,
-            () -> {
-              scheduleTick();
-              getConnections().forEach(ServerConnection::checkResponsiveness);
-              if (gateways != null) {
-                gateways.maintainLinks();
-                if (!gateways.isDown()) {
-                  routingTable.closeConnections();
-                }
-              }
-              trySelectPair();
-              if (needsSeeds()) {
-                dialSeeds();
-              }
-              PairView view = getView();
-              if (view != null) {
-                fetchNewerDocuments(view);
-              }
-            });
-  }
-
-  /** Asks a random server that has announced a document that {@code current} lacks for it. */
-  private void fetchNewerDocuments(PairView current) {
-    List<ServerConnection> sources =
-        getConnections().stream()
-            .filter(connection -> connection.hasDocumentAfter(current))
-            .toList();
-    if (!sources.isEmpty()) {
-      sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe();
-    }
-  }
-
-  /** The requests in flight on a path that is given up are sent again on the other. */
-  private void applyTopology(PairView view) {
-    GatewayTable previous = gateways;
-    if (pathChoice.usesGateways(view.topology())) {
-      gateways =
-          previous != null
-              ? previous
-              : new GatewayTable(view.roles(), scheduler, transport, new ConnectionHost(""));
-      gateways.applyTopology(view);
-      routingTable.closeConnections();
-    } else {
-      gateways = null;
-      routingTable.applyTopology(view.topology());
-      if (previous != null) {
-        previous.getConnections().forEach(ServerConnection::close);
-      }
-    }
-  }
-
-  private void invalidateRoutes() {
-    routeVersion++;
-    if (gateways != null) {
-      gateways.updateSelection(Objects.requireNonNull(getView()).roles());
-    }
-  }
-
-  private void applyPush(Message message) {
-    PairView previous = getView();
-    if (message instanceof LeaderUpdate update && previous != null) {
-      if (gateways == null && routingTable.applyAnnouncement(previous.topology(), update)) {
-        notifyRouteChange();
-      }
-    } else if (viewTracker.mergeDocument(message)) {
-      PairView view = Objects.requireNonNull(getView());
-      if (previous == null || message instanceof Topology) {
-        applyTopology(view);
-      } else if (message instanceof RoleRecord) {
-        routingTable.getConnections().stream()
-            .filter(connection -> !connection.isEstablished() && !connection.isCoveredByRelays())
-            .forEach(ServerConnection::expediteReconnect);
-      }
-      invalidateRoutes();
-      viewListeners.forEach(listener -> listener.accept(view));
-      notifyRouteChange();
-    }
-  }
-
-  private void notifyRouteChange() {
-    invalidateRoutes();
-    if (!closed) {
-      operations.notifyRouteChange();
-    }
-  }
-
-  private final class ConnectionHost implements ServerConnection.Host {
-    private final String address;
-
-    ConnectionHost(String address) {
-      this.address = address;
-    }
-
-    @Override
-    public Subscribe createSubscription(boolean deferRoles) {
-      return viewTracker.createSubscription(deferRoles);
-    }
-
-    @Override
-    public @Nullable String findMismatch(Message message) {
-      return viewTracker.findMismatch(message);
-    }
-
-    @Override
-    public void onPush(Message message) {
-      if (pairSelection == null) {
-        applyPush(message);
-        return;
-      }
-      if (seedAnswerDeadlineNanos == NO_DEADLINE) {
-        seedAnswerDeadlineNanos = computeDeadline(PairSelection.ANSWER_TIMEOUT);
-      }
-      pairSelection.recordPush(address, message);
-      trySelectPair();
-    }
-
-    @Override
-    public void onDisconnect() {
-      invalidateRoutes();
-    }
-
-    @Override
-    public void onStateChange() {
-      notifyRouteChange();
-    }
   }
 }

@@ -19,6 +19,9 @@ import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
@@ -37,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 /** Clients of clusters of six servers, which use gateways by default. All times are virtual. */
 class GatewayScenarioTest {
@@ -151,6 +155,32 @@ class GatewayScenarioTest {
 
     assertThat(writes.stream().map(simulation::awaitResult)).doesNotHaveDuplicates();
     assertThat(Collections.max(unansweredCounts)).isEqualTo(32);
+  }
+
+  @Test
+  void clientGoesDirectWhileItFillsBatchesByItself() {
+    var client = new TimedClient(startSimulation(1), EAST);
+    Simulation simulation = client.simulation;
+    // Look-ups cost the simulation less than rows of the same size.
+    String table = "wide";
+    simulation.awaitResult(
+        client.core.createTable(
+            table, new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of())));
+    Map<String, String> key = Map.of("id", "k".repeat(1000));
+    for (int step = 0; step < 40; step++) {
+      var reads =
+          IntStream.range(0, 800)
+              .mapToObj(_ -> client.core.get(table, key, ReadOptions.STALE))
+              .toList();
+      simulation.runFor(Duration.ofMillis(100));
+      assertThat(reads).allMatch(CompletableFuture::isDone);
+    }
+    assertThat(client.process.getConnections()).hasSize(2 * SERVER_COUNT);
+    assertThat(client.measureMaxWait(Duration.ofSeconds(1))).isLessThan(MAX_MOVE_WAIT);
+
+    simulation.runFor(Duration.ofSeconds(58));
+    assertThat(client.measureMaxWait(Duration.ofSeconds(5))).isLessThan(MAX_MOVE_WAIT);
+    assertThat(client.process.getConnections()).hasSize(4);
   }
 
   @SeededTest
