@@ -9,6 +9,8 @@ import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.Membership;
@@ -23,7 +25,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** The voters of partitions while disks are replaced, and servers are added and removed. */
 class MembershipScenarioTest {
@@ -93,6 +98,46 @@ class MembershipScenarioTest {
     firstGrantor.start();
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
+  }
+
+  @Test
+  void clusterThatGrowsToEightServersUnderLoadSettlesWithScatteredReplicas() {
+    var simulation =
+        new Simulation(
+            new EventQueue(1),
+            new DeploymentSettings(
+                3,
+                16,
+                1,
+                1,
+                Duration.ofMillis(35),
+                4 << 20,
+                Scenario.checkpointEvery(Duration.ofSeconds(1))));
+    Scenario.startLoad(simulation);
+    while (simulation.getPair().getServers(EAST).size() < 8) {
+      simulation.awaitResult(simulation.getOperator().addServer(EAST));
+    }
+    simulation.runUntil(
+        "the placement had settled",
+        () -> {
+          long version = simulation.getPair().getTopology().version();
+          simulation.runFor(Duration.ofSeconds(5));
+          return simulation.getPair().getTopology().version() == version;
+        });
+
+    // The zones have 3, 3 and 2 servers, and each zone has all 16 partitions.
+    Topology topology = simulation.getPair().getTopology();
+    for (ServerInfo server : topology.getServers(EAST)) {
+      Map<Integer, Long> sharedCounts =
+          topology.getPartitions(server).stream()
+              .flatMap(partition -> topology.getReplicas(EAST, partition).stream())
+              .filter(id -> id != server.id())
+              .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+      assertThat(topology.getPartitions(server)).hasSizeBetween(5, 8);
+      assertThat(sharedCounts.values()).allMatch(count -> count <= 4);
+    }
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
   }
 
   @SeededTest

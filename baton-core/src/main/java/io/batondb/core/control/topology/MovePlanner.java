@@ -1,40 +1,44 @@
 package io.batondb.core.control.topology;
 
-import io.batondb.protocol.cluster.ServerInfo;
+import static io.batondb.core.control.topology.ReplicaMap.NO_SOURCE;
+
 import io.batondb.protocol.cluster.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * Plans the next few changes of one cluster's placement. In order, it empties the servers that must
  * be vacated, spreads each partition over zones, adds missing replicas, separates persistently hot
- * partitions, and evens out the replicas and then the leaders.
+ * partitions, evens out the replicas and then the leaders, and last scatters both over more
+ * neighbors.
  */
 public final class MovePlanner {
-  /** Bounds the rate of a rebalance: each new replica is a snapshot or a replay of the log. */
-  private static final int MAX_MOVES_PER_TARGET = 2;
+  /**
+   * These bound the rate of a rebalance: each new replica is a snapshot or a replay of the log. A
+   * server receives from up to a fifth of its cluster at a time, within them.
+   */
+  private static final int MIN_MOVES_PER_TARGET = 2;
 
-  /** The source of a replica that replaces none. No server has this id. */
-  private static final int NO_SOURCE = 0;
+  private static final int MAX_MOVES_PER_TARGET = 8;
+  private static final int SERVERS_PER_MOVE = 5;
 
-  private final List<List<Integer>> placement;
-  private final Map<Integer, ServerInfo> serversById;
+  /** A server sends this many snapshots at a time. Further moves prefer other senders. */
+  private static final int MOVES_PER_SENDER = 2;
+
+  private final ReplicaMap replicas;
   private final Conditions conditions;
+  private final int sharedLimit;
   private final int replicaCount;
+  private final Set<Integer> usableServerIds;
   private final List<Integer> drainingServerIds;
   private final Set<Integer> movingPartitions;
 
@@ -42,7 +46,17 @@ public final class MovePlanner {
   private final Set<Integer> shrinkingPartitions = new HashSet<>();
 
   private final Map<Integer, Integer> moveCountsByTarget = new HashMap<>();
-  private final Map<Integer, SortedSet<Integer>> partitionsByServer = new HashMap<>();
+  private final Map<Integer, Integer> moveCountsBySender = new HashMap<>();
+
+  /** A move of a replica to a given target, with what decides between such moves. */
+  private record Candidate(
+      int partition,
+      int source,
+      boolean surplus,
+      boolean senderBusy,
+      int addedExcess,
+      int addedNeighborCount,
+      long sourceCount) {}
 
   /**
    * The state of the cluster.
@@ -81,12 +95,12 @@ public final class MovePlanner {
 
   private MovePlanner(Topology topology, String cluster, Conditions conditions) {
     this.conditions = conditions;
+    usableServerIds = Set.copyOf(conditions.usableServerIds());
     replicaCount = Placement.getReplicaCount(topology, cluster);
     drainingServerIds = topology.drainingServerIds();
-    placement = topology.getPlacement(cluster).stream().<List<Integer>>map(ArrayList::new).toList();
-    serversById =
-        topology.getServers(cluster).stream()
-            .collect(Collectors.toMap(ServerInfo::id, server -> server));
+    replicas = new ReplicaMap(topology.getServers(cluster), topology.getPlacement(cluster));
+    sharedLimit =
+        replicas.computeSharedLimit(conditions.usableServerIds(), topology.partitionCount());
     movingPartitions = new HashSet<>(conditions.joiningServerIds().keySet());
     movingPartitions.stream()
         .filter(
@@ -94,14 +108,8 @@ public final class MovePlanner {
         .forEach(shrinkingPartitions::add);
     conditions
         .joiningServerIds()
-        .values()
-        .forEach(serverIds ->
-            serverIds.forEach(serverId -> moveCountsByTarget.merge(serverId, 1, Integer::sum)));
-    for (int partition = 0; partition < placement.size(); partition++) {
-      for (int serverId : placement.get(partition)) {
-        getPartitions(serverId).add(partition);
-      }
-    }
+        .forEach((partition, serverIds) ->
+            serverIds.forEach(serverId -> countMove(partition, serverId)));
   }
 
   /**
@@ -111,7 +119,9 @@ public final class MovePlanner {
   public static List<List<Integer>> planPlacement(
       Topology topology, String cluster, Conditions conditions) {
     var planner = new MovePlanner(topology, cluster, conditions);
-    planner.repairPartitions();
+    for (int senderLimit : List.of(1, MOVES_PER_SENDER, Integer.MAX_VALUE)) {
+      planner.repairPartitions(senderLimit);
+    }
     planner.addMissingReplicas();
     planner.spreadReplicas(
         conditions.persistentlyHotPartitions()::contains,
@@ -120,13 +130,37 @@ public final class MovePlanner {
     planner.spreadLeaders(
         conditions.hotPartitions()::contains, conditions.hotPartitions()::contains);
     planner.spreadLeaders(_ -> true, partition -> !conditions.hotPartitions().contains(partition));
-    return planner.placement.stream().map(List::copyOf).toList();
+    List<List<Integer>> next = planner.replicas.copyPlacement();
+    return next.equals(topology.getPlacement(cluster))
+            && planner.canScatter()
+            && planner.tryScatter()
+        ? planner.replicas.copyPlacement()
+        : next;
   }
 
-  private void repairPartitions() {
-    for (int index = 0; index < placement.size(); index++) {
+  /** Scattering is never urgent, so it waits until nothing else moves, is down or lacks space. */
+  private boolean canScatter() {
+    return conditions.usableServerIds().size() > Placement.MAX_RING_SIZE
+        && movingPartitions.isEmpty()
+        && conditions.fullServerIds().isEmpty()
+        && IntStream.range(0, replicas.getPartitionCount()).allMatch(this::isHealthy);
+  }
+
+  private boolean tryScatter() {
+    Set<Integer> hotPartitions = conditions.hotPartitions();
+    return new ScatterPlanner(replicas, conditions.usableServerIds(), hotPartitions).planWave()
+        || LeaderPlanner.tryScatterLeaders(
+            replicas, sharedLimit, partition -> !hotPartitions.contains(partition));
+  }
+
+  /** Skips the partitions whose sender has {@code senderLimit} moves already. */
+  private void repairPartitions(int senderLimit) {
+    for (int index = 0; index < replicas.getPartitionCount(); index++) {
       int partition = index;
-      for (int source : List.copyOf(placement.get(partition)).reversed()) {
+      for (int source : List.copyOf(replicas.getReplicas(partition)).reversed()) {
+        if (getSenderMoveCount(partition, source) >= senderLimit) {
+          continue;
+        }
         boolean vacated = conditions.vacatedServerIds().contains(source);
         boolean joining =
             conditions.joiningServerIds().getOrDefault(partition, List.of()).contains(source);
@@ -141,11 +175,12 @@ public final class MovePlanner {
             && !(vacated && shrinkingPartitions.contains(partition))) {
           continue;
         }
-        if (drainingServerIds.contains(source) && placement.get(partition).size() > replicaCount) {
+        if (drainingServerIds.contains(source)
+            && replicas.getReplicas(partition).size() > replicaCount) {
           removeReplica(partition, source);
-        } else if (vacated || isZoneShared(partition, source, source)) {
+        } else if (vacated || replicas.isZoneShared(partition, source, source)) {
           findTarget(partition, source)
-              .filter(target -> vacated || !isZoneShared(partition, source, target))
+              .filter(target -> vacated || !replicas.isZoneShared(partition, source, target))
               .ifPresent(target -> moveReplica(partition, source, target));
         }
       }
@@ -154,10 +189,10 @@ public final class MovePlanner {
 
   /** A partition gets its missing replicas together, because two voters tolerate no failure. */
   private void addMissingReplicas() {
-    for (int index = 0; index < placement.size(); index++) {
+    for (int index = 0; index < replicas.getPartitionCount(); index++) {
       int partition = index;
       if (!movingPartitions.contains(partition) || shrinkingPartitions.contains(partition)) {
-        for (int count = placement.get(partition).size(); count < replicaCount; count++) {
+        for (int count = replicas.getReplicas(partition).size(); count < replicaCount; count++) {
           findTarget(partition, NO_SOURCE).ifPresent(target -> addReplica(partition, target));
         }
       }
@@ -170,66 +205,83 @@ public final class MovePlanner {
    */
   private void spreadReplicas(Predicate<Integer> counted, Predicate<Integer> movable) {
     ToLongFunction<Integer> count =
-        serverId -> getPartitions(serverId).stream().filter(counted).count();
-    for (int target : sortServers(count)) {
-      for (int source : sortServers(count).reversed()) {
-        while (hasCapacity(target)
-            && !isFull(target)
-            && count.applyAsLong(source) > count.applyAsLong(target) + 1) {
-          // Preferring the target's existing peers keeps their number small, so that batches form
-          // on each connection.
-          Optional<Integer> partition =
-              getPartitions(source).stream()
-                  .filter(movable)
-                  .filter(candidate ->
-                      !movingPartitions.contains(candidate)
-                          && !placement.get(candidate).contains(target)
-                          && isHealthy(candidate)
-                          && (!isZoneShared(candidate, source, target)
-                              || isZoneShared(candidate, source, source)))
-                  .max(
-                      Comparator.comparingLong(
-                          candidate -> countKnownPeers(candidate, source, target)));
-          if (partition.isEmpty()) {
-            break;
-          }
-          moveReplica(partition.get(), source, target);
+        serverId -> replicas.getPartitions(serverId).stream().filter(counted).count();
+    var counts = new HashMap<Integer, Long>();
+    conditions
+        .usableServerIds()
+        .forEach(serverId -> counts.put(serverId, count.applyAsLong(serverId)));
+    ToLongFunction<Integer> getCount = serverId -> counts.getOrDefault(serverId, 0L);
+    for (int target :
+        conditions.usableServerIds().stream().sorted(Comparator.comparingLong(getCount)).toList()) {
+      while (hasCapacity(target) && !isFull(target)) {
+        Optional<Candidate> best = findMove(target, getCount, movable);
+        if (best.isEmpty()) {
+          break;
         }
+        moveReplica(best.get().partition(), best.get().source(), target);
+        counts.put(target, count.applyAsLong(target));
+        counts.put(best.get().source(), count.applyAsLong(best.get().source()));
       }
     }
   }
 
-  private void spreadLeaders(Predicate<Integer> counted, Predicate<Integer> movable) {
-    var counts = new HashMap<Integer, Integer>();
-    IntStream.range(0, placement.size())
-        .boxed()
-        .filter(counted)
-        .forEach(partition -> counts.merge(placement.get(partition).getFirst(), 1, Integer::sum));
-    IntStream.range(0, placement.size())
-        .boxed()
-        .filter(movable)
-        .filter(partition -> !movingPartitions.contains(partition) && isHealthy(partition))
-        .forEach(partition -> {
-          List<Integer> replicas = placement.get(partition);
-          Integer leader = replicas.getFirst();
-          Integer successor =
-              Collections.min(
-                  replicas, Comparator.comparing(serverId -> counts.getOrDefault(serverId, 0)));
-          if (counts.getOrDefault(leader, 0) > counts.getOrDefault(successor, 0) + 1) {
-            Collections.swap(replicas, 0, replicas.indexOf(successor));
-            counts.merge(leader, -1, Integer::sum);
-            counts.merge(successor, 1, Integer::sum);
-          }
-        });
+  /**
+   * Prefers the target's existing neighbors up to the limit, so that batches form on each
+   * connection.
+   */
+  private Optional<Candidate> findMove(
+      int target, ToLongFunction<Integer> count, Predicate<Integer> movable) {
+    var candidates = new ArrayList<Candidate>();
+    for (int source : conditions.usableServerIds()) {
+      long sourceCount = count.applyAsLong(source);
+      if (sourceCount <= count.applyAsLong(target) + 1) {
+        continue;
+      }
+      // A source below the mean would later need a replica back.
+      boolean surplus = sourceCount > computeZoneMean(source, target, count);
+      for (int partition : replicas.getPartitions(source)) {
+        if (movable.test(partition)
+            && !movingPartitions.contains(partition)
+            && replicas.canMove(partition, source, target)
+            && isHealthy(partition)) {
+          candidates.add(
+              new Candidate(
+                  partition,
+                  source,
+                  surplus,
+                  getSenderMoveCount(partition, source) >= MOVES_PER_SENDER,
+                  replicas.computeAddedExcess(partition, source, target, sharedLimit),
+                  replicas.countAddedNeighbors(partition, source, target),
+                  sourceCount));
+        }
+      }
+    }
+    return candidates.stream()
+        .min(
+            Comparator.comparing((Candidate candidate) -> !candidate.surplus())
+                .thenComparingLong(candidate -> candidate.surplus() ? 0 : -candidate.sourceCount())
+                .thenComparing(Candidate::senderBusy)
+                .thenComparingInt(Candidate::addedExcess)
+                .thenComparingInt(Candidate::addedNeighborCount)
+                .thenComparingLong(candidate -> -candidate.sourceCount()));
   }
 
-  private List<Integer> sortServers(ToLongFunction<Integer> count) {
-    Map<Integer, Long> counts =
-        conditions.usableServerIds().stream()
-            .collect(Collectors.toMap(serverId -> serverId, count::applyAsLong));
+  /** Returns the mean count of the usable servers in the zones of two servers. */
+  private double computeZoneMean(int firstId, int secondId, ToLongFunction<Integer> count) {
     return conditions.usableServerIds().stream()
-        .sorted(Comparator.comparing(serverId -> counts.getOrDefault(serverId, 0L)))
-        .toList();
+        .filter(serverId ->
+            replicas.getZoneIndex(serverId) == replicas.getZoneIndex(firstId)
+                || replicas.getZoneIndex(serverId) == replicas.getZoneIndex(secondId))
+        .mapToLong(count)
+        .average()
+        .orElse(0);
+  }
+
+  private void spreadLeaders(Predicate<Integer> counted, Predicate<Integer> movable) {
+    LeaderPlanner.spreadLeaders(
+        replicas,
+        counted,
+        movable.and(partition -> !movingPartitions.contains(partition) && isHealthy(partition)));
   }
 
   /**
@@ -238,17 +290,20 @@ public final class MovePlanner {
    */
   private Optional<Integer> findTarget(int partition, int source) {
     return conditions.usableServerIds().stream()
-        .filter(target -> !placement.get(partition).contains(target))
+        .filter(target -> !replicas.getReplicas(partition).contains(target))
         .min(
-            Comparator.comparing((Integer target) -> isZoneShared(partition, source, target))
+            Comparator.comparing(
+                    (Integer target) -> replicas.isZoneShared(partition, source, target))
                 .thenComparing(this::isFull)
                 .thenComparing(target -> !hasCapacity(target))
-                .thenComparingInt(target -> getPartitions(target).size()))
+                .thenComparingInt(target -> replicas.getPartitions(target).size())
+                .thenComparingInt(
+                    target -> replicas.countAddedNeighbors(partition, source, target)))
         .filter(this::hasCapacity);
   }
 
   private boolean isHealthy(int partition) {
-    return conditions.usableServerIds().containsAll(placement.get(partition));
+    return usableServerIds.containsAll(replicas.getReplicas(partition));
   }
 
   private boolean isFull(int serverId) {
@@ -256,28 +311,18 @@ public final class MovePlanner {
   }
 
   private boolean hasCapacity(int target) {
-    return moveCountsByTarget.getOrDefault(target, 0) < MAX_MOVES_PER_TARGET;
+    return moveCountsByTarget.getOrDefault(target, 0)
+        < Math.clamp(
+            usableServerIds.size() / SERVERS_PER_MOVE, MIN_MOVES_PER_TARGET, MAX_MOVES_PER_TARGET);
   }
 
-  /** Returns whether a replica other than {@code source} is in the zone of {@code serverId}. */
-  private boolean isZoneShared(int partition, int source, int serverId) {
-    return placement.get(partition).stream()
-        .anyMatch(other -> other != source && getZone(other).equals(getZone(serverId)));
+  private int getSenderMoveCount(int partition, int source) {
+    return moveCountsBySender.getOrDefault(replicas.getSenderId(partition, source), 0);
   }
 
-  private long countKnownPeers(int partition, int source, int target) {
-    return placement.get(partition).stream()
-        .filter(peer ->
-            peer != source && !Collections.disjoint(getPartitions(peer), getPartitions(target)))
-        .count();
-  }
-
-  private String getZone(int serverId) {
-    return Objects.requireNonNull(serversById.get(serverId)).zone();
-  }
-
-  private SortedSet<Integer> getPartitions(int serverId) {
-    return partitionsByServer.computeIfAbsent(serverId, _ -> new TreeSet<>());
+  private void countMove(int partition, int target) {
+    moveCountsByTarget.merge(target, 1, Integer::sum);
+    moveCountsBySender.merge(replicas.getSenderId(partition, target), 1, Integer::sum);
   }
 
   private void moveReplica(int partition, int source, int target) {
@@ -286,17 +331,14 @@ public final class MovePlanner {
   }
 
   private void removeReplica(int partition, int source) {
-    placement.get(partition).remove(Integer.valueOf(source));
-    getPartitions(source).remove(partition);
+    replicas.removeReplica(partition, source);
     shrinkingPartitions.remove(partition);
     movingPartitions.add(partition);
   }
 
-  /** The new replica goes last, so the leadership passes to one that has the data. */
   private void addReplica(int partition, int target) {
-    placement.get(partition).add(target);
-    getPartitions(target).add(partition);
+    replicas.addReplica(partition, target);
     movingPartitions.add(partition);
-    moveCountsByTarget.merge(target, 1, Integer::sum);
+    countMove(partition, target);
   }
 }

@@ -4,6 +4,8 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,14 +20,16 @@ import java.util.stream.Stream;
 
 /** Chooses the servers that hold each partition's replicas. */
 public final class Placement {
-  private static final int REPLICA_COUNT = 3;
+  static final int REPLICA_COUNT = 3;
+
+  /** In a ring of up to this many servers, each is a neighbor of all others. */
+  static final int MAX_RING_SIZE = 5;
 
   private Placement() {}
 
   /**
-   * Returns the first topology of a pair. Each cluster's servers form a ring that alternates
-   * between zones, and a partition takes consecutive servers, so a server has at most four Raft
-   * peers and batches form on each connection.
+   * Returns the first topology of a pair. Clusters with the same numbers of servers and zones get
+   * corresponding placements, so a server ships its streams to one other server.
    *
    * @throws BatonException if the arguments do not describe a valid pair
    */
@@ -45,15 +49,21 @@ public final class Placement {
     servers.stream()
         .collect(Collectors.groupingBy(ServerInfo::cluster))
         .forEach((cluster, members) ->
-            placement.put(cluster, placePartitions(interleaveZones(members), partitionCount)));
+            placement.put(
+                cluster,
+                members.size() <= MAX_RING_SIZE
+                    ? placeOnRing(interleaveZones(members), partitionCount)
+                    : placeOnSets(members, partitionCount)));
     if (placement.isEmpty() || placement.size() > 2) {
       throw BatonException.invalid("expected one or two clusters, found %s", placement.keySet());
     }
 
-    var ring = new Topology(pairId, 1, partitionCount, List.copyOf(servers), placement);
+    var initial = new Topology(pairId, 1, partitionCount, List.copyOf(servers), placement);
     var balanced = new TreeMap<String, List<List<Integer>>>();
-    placement.keySet().forEach(cluster -> balanced.put(cluster, balancePlacement(ring, cluster)));
-    return new Topology(pairId, 1, partitionCount, ring.servers(), balanced);
+    placement
+        .keySet()
+        .forEach(cluster -> balanced.put(cluster, balancePlacement(initial, cluster)));
+    return new Topology(pairId, 1, partitionCount, initial.servers(), balanced);
   }
 
   /**
@@ -118,7 +128,59 @@ public final class Placement {
         .toList();
   }
 
-  private static List<List<Integer>> placePartitions(List<Integer> ring, int partitionCount) {
+  /**
+   * Forms sets of three servers in different zones, of which two share at most one server if
+   * possible, and deals the partitions out to them. Data is lost only if all servers of a set fail.
+   */
+  private static List<List<Integer>> placeOnSets(List<ServerInfo> servers, int partitionCount) {
+    List<Integer> serverIds = interleaveZones(servers);
+    var sets = new ReplicaMap(servers, List.of());
+    int setCount =
+        Math.min(
+            partitionCount,
+            servers.size() * ReplicaMap.SCATTER_WIDTH / (REPLICA_COUNT * (REPLICA_COUNT - 1)));
+    while (sets.getPartitionCount() < setCount) {
+      int set = sets.addPartition();
+      List<Integer> members = sets.getReplicas(set);
+      while (members.size() < REPLICA_COUNT) {
+        Comparator<Integer> preference =
+            Comparator.comparing((Integer id) -> sets.isZoneShared(set, ReplicaMap.NO_SOURCE, id))
+                .thenComparingInt(id ->
+                    members.stream().mapToInt(member -> sets.getSharedCount(member, id)).sum())
+                .thenComparingInt(id -> sets.getPartitions(id).size());
+        sets.addReplica(
+            set,
+            serverIds.stream().filter(id -> !members.contains(id)).min(preference).orElseThrow());
+      }
+    }
+    var loads = new HashMap<Integer, Integer>();
+    int[] setSizes = new int[setCount];
+    var placement = new ArrayList<List<Integer>>();
+    while (placement.size() < partitionCount) {
+      int set =
+          IntStream.range(0, setCount)
+              .boxed()
+              .min(
+                  Comparator.comparingInt((Integer index) ->
+                          sets.getReplicas(index).stream()
+                              .mapToInt(id -> loads.getOrDefault(id, 0))
+                              .sum())
+                      .thenComparingInt(index -> setSizes[index]))
+              .orElseThrow();
+      var replicas = new ArrayList<>(sets.getReplicas(set));
+      int rank = setSizes[set]++;
+      Collections.rotate(replicas, rank + set);
+      if (rank / REPLICA_COUNT % 2 == 1) {
+        // The second replica leads once the first is gone.
+        Collections.swap(replicas, 1, 2);
+      }
+      replicas.forEach(id -> loads.merge(id, 1, Integer::sum));
+      placement.add(List.copyOf(replicas));
+    }
+    return placement;
+  }
+
+  private static List<List<Integer>> placeOnRing(List<Integer> ring, int partitionCount) {
     int replicaCount = Math.min(REPLICA_COUNT, ring.size());
     return IntStream.range(0, partitionCount)
         .mapToObj(partition ->

@@ -2,6 +2,7 @@ package io.batondb.core.control.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.control.detector.SuccessorPlan;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import java.util.HashMap;
@@ -11,7 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -47,10 +52,146 @@ class MovePlannerTest {
         assertThat(added).hasSizeLessThanOrEqualTo(1);
         added.forEach(serverId -> newReplicaCounts.merge(serverId, 1, Integer::sum));
       }
-      assertThat(newReplicaCounts.values()).allMatch(count -> count <= 2);
+      assertThat(newReplicaCounts.values())
+          .allMatch(count -> count <= Math.clamp(usable.size() / 5, 2, 8));
       topology = topology.withPlacement(CLUSTER, next);
     }
     throw new AssertionError("the placement keeps changing");
+  }
+
+  /** Returns the placement with which earlier releases created a cluster. */
+  private static Topology createRing(int serverCount, int zoneCount, int partitionCount) {
+    List<List<Integer>> ring =
+        IntStream.range(0, partitionCount)
+            .mapToObj(partition ->
+                IntStream.range(0, 3)
+                    .mapToObj(rank -> (partition + rank) % serverCount + 1)
+                    .toList())
+            .toList();
+    return new Topology(
+        "pair",
+        1,
+        partitionCount,
+        createServers(serverCount, zoneCount),
+        new TreeMap<>(Map.of(CLUSTER, ring)));
+  }
+
+  /** Requires that each server's leaderships would go to about a dozen others, a few to each. */
+  private static void assertScattered(Topology topology) {
+    List<List<Integer>> placement = topology.getPlacement(CLUSTER);
+    for (ServerInfo server : topology.servers()) {
+      int[] successorIds = SuccessorPlan.assignSuccessors(placement, server.id());
+      Map<Integer, Long> gains =
+          topology.getPartitions(server).stream()
+              .filter(partition -> placement.get(partition).getFirst() == server.id())
+              .collect(
+                  Collectors.groupingBy(
+                      partition -> successorIds[partition], Collectors.counting()));
+      assertThat(gains).hasSizeBetween(10, 20);
+      assertThat(gains.values()).allMatch(count -> count <= 5);
+    }
+  }
+
+  @ParameterizedTest(name = "zoneCount={0}")
+  @ValueSource(ints = {1, 3, 5})
+  void newClustersAreScatteredOverFewSetsAndHaveTheirLeadersInPairs(int zoneCount) {
+    List<ServerInfo> east = createServers(40, zoneCount);
+    Stream<ServerInfo> west =
+        east.stream()
+            .map(server ->
+                new ServerInfo(
+                    server.id() + 40,
+                    "w" + server.id(),
+                    "west",
+                    server.zone(),
+                    "west:" + server.id(),
+                    "http://west"));
+
+    Topology topology =
+        Placement.createTopology("pair", Stream.concat(east.stream(), west).toList(), 1024);
+
+    assertScattered(topology.withServers(east, List.of()));
+    assertThat(topology.getPlacement(CLUSTER).stream().map(Set::copyOf).distinct())
+        .hasSizeLessThan(120);
+    assertThat(IntStream.range(0, 1024))
+        .allMatch(partition ->
+            topology.getReplicas("west", partition).getFirst()
+                == topology.getReplicas(CLUSTER, partition).getFirst() + 40);
+  }
+
+  @Test
+  void ringIsScatteredAndKeepsItsZonesAndItsBalance() {
+    Topology result = planUntilStable(createRing(39, 3, 1024), Set.of(), Set.of());
+
+    assertScattered(result);
+    IntSummaryStatistics counts = countReplicas(result, Set.of());
+    assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
+    assertThat(result.getPlacement(CLUSTER))
+        .allSatisfy(
+            replicas -> assertThat(replicas.stream().map(id -> id % 3).distinct()).hasSize(3));
+  }
+
+  @Test
+  void scatteringWaitsWhileAServerIsDownOrFullOrAPartitionMoves() {
+    Topology ring = createRing(16, 1, 256);
+    List<Integer> all = ring.servers().stream().map(ServerInfo::id).toList();
+    Function<MovePlanner.Conditions, Boolean> isChanged =
+        conditions ->
+            !MovePlanner.planPlacement(ring, CLUSTER, conditions)
+                .equals(ring.getPlacement(CLUSTER));
+
+    assertThat(
+            Stream.of(
+                    new MovePlanner.Conditions(all, Set.of(), Map.of(), Set.of(), Set.of()),
+                    new MovePlanner.Conditions(
+                        all.subList(1, 16), Set.of(), Map.of(), Set.of(), Set.of()),
+                    new MovePlanner.Conditions(
+                        all, Set.of(), Map.of(), Set.of(), Set.of(), Set.of(1)),
+                    new MovePlanner.Conditions(
+                        all, Set.of(), Map.of(0, List.of(3)), Set.of(), Set.of()))
+                .map(isChanged))
+        .containsExactly(true, false, false, false);
+  }
+
+  @Test
+  void rebuildOfADeadServerStartsFromAllOfItsNeighbors() {
+    Topology topology = Placement.createTopology("pair", createServers(40, 3), 1024);
+    List<Integer> usable = IntStream.rangeClosed(2, 40).boxed().toList();
+
+    List<List<Integer>> next =
+        MovePlanner.planPlacement(
+            topology,
+            CLUSTER,
+            new MovePlanner.Conditions(usable, Set.of(1), Map.of(), Set.of(), Set.of()));
+
+    assertThat(
+            topology.getPartitions(topology.getServer("s1")).stream()
+                .map(next::get)
+                .filter(replicas -> !replicas.contains(1))
+                .map(List::getFirst)
+                .distinct())
+        .hasSizeGreaterThanOrEqualTo(10);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void movesEndWithAnyZonesAndHotPartitions(int seed) {
+    var random = new SplittableRandom(seed);
+    int serverCount = random.nextInt(6, 25);
+    int partitionCount = 1 << random.nextInt(2, 9);
+    Topology ring =
+        createRing(random.nextInt(3, serverCount), 1, partitionCount)
+            .withServers(createServers(serverCount, random.nextInt(1, 6)), List.of());
+
+    Topology result =
+        planUntilStable(
+            ring, Set.of(), Set.copyOf(random.ints(3, 0, partitionCount).boxed().toList()));
+
+    long zoneCount = result.servers().stream().map(ServerInfo::zone).distinct().limit(3).count();
+    assertThat(result.getPlacement(CLUSTER))
+        .allMatch(replicas ->
+            replicas.stream().map(id -> result.getServer("s" + id).zone()).distinct().count()
+                == zoneCount);
   }
 
   private static IntSummaryStatistics countReplicas(Topology topology, Set<Integer> vacated) {
@@ -96,7 +237,7 @@ class MovePlannerTest {
 
   @Test
   void hotPartitionsEndOnDifferentServers() {
-    Topology topology = Placement.createTopology("pair", createServers(9, 3), 64);
+    Topology topology = createRing(9, 3, 64);
     Set<Integer> hot = Set.of(0, 9, 18);
     assertThat(
             hot.stream()
@@ -112,7 +253,7 @@ class MovePlannerTest {
 
   @Test
   void brieflyHotPartitionsMoveOnlyTheirLeaders() {
-    Topology topology = Placement.createTopology("pair", createServers(9, 3), 64);
+    Topology topology = createRing(9, 3, 64);
     Set<Integer> hot = Set.of(0, 9, 18);
     List<Integer> usable = topology.servers().stream().map(ServerInfo::id).toList();
 
