@@ -355,7 +355,8 @@ class MaintenanceScenarioTest {
   @SeededTest
   void oneSnapshotFillsALinkThatCarriesSeveralPagesPerRoundTrip(long seed) {
     long bytesPerSecond = 50_000;
-    startSimulation(seed, 1, SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    // The transfer takes about 2 s, in which the load must exceed the budget.
+    startSimulation(seed, 1, SMALL_BUDGET_BYTES / 4, Long.MAX_VALUE);
     takeWestOffline();
     Scenario.writeKeys(simulation, COLD_KEYS, ClientWorkload::put);
     changeColdRowsAndExceedBudget();

@@ -30,11 +30,11 @@ final class ScatterPlanner {
   private final Map<Integer, List<Integer>> candidatesByServer = new HashMap<>();
 
   private record Move(int partition, int source, int target) {
-/** Returns the move of {@code otherPartition} in the opposite direction. */
-Move reverseFor(int otherPartition) {
-return new Move(otherPartition, /* source= */ target, /* target= */ source);
-}
-}
+    /** Returns the move of {@code otherPartition} in the opposite direction. */
+    Move reverseFor(int otherPartition) {
+      return new Move(otherPartition, /* source= */ target, /* target= */ source);
+    }
+  }
 
   private record Exchange(Move first, Move second, int addedNeighborCount, int addedExcess) {}
 
@@ -105,11 +105,14 @@ return new Move(otherPartition, /* source= */ target, /* target= */ source);
     for (int partition : candidatesByServer.computeIfAbsent(first.target(), this::listCandidates)) {
       Move second = first.reverseFor(partition);
       // Without a common server, the two moves change different pairs, so their effects add up.
-      if (Collections.disjoint(replicas.getReplicas(partition), replicas.getReplicas(first.partition()))
+      if (Collections.disjoint(
+              replicas.getReplicas(partition), replicas.getReplicas(first.partition()))
           && replicas.canMove(partition, second.source(), second.target())) {
         int excess = firstExcess + computeAddedExcess(second);
         if (excess < 0) {
-          exchanges.add(new Exchange(first, second, countAddedNeighbors(first) + countAddedNeighbors(second), excess));
+          exchanges.add(
+              new Exchange(
+                  first, second, countAddedNeighbors(first) + countAddedNeighbors(second), excess));
         }
       }
     }
