@@ -64,7 +64,12 @@ record ActivePartition(
         response -> {
           var rows = new ArrayList<LostRow>();
           for (RowBlock.Reader row = response.page().rows().createReader(); row.advance(); ) {
-            rows.add(LostRow.decode(row));
+            LostRow lost = LostRow.decode(row);
+            // An export from a log has superseded an earlier leader's from its row store, whose
+            // positions a snapshot may have raised above the cut.
+            if (!(exportEpoch == epoch && exportComplete && lost.hasUnknownProducer())) {
+              rows.add(lost);
+            }
           }
           byte[] lastKey = response.page().lastKey();
           onPage.accept(rows, lastKey == null ? null : keys.resumeAfter(lastKey));

@@ -1,5 +1,13 @@
 package io.batondb.verification.simulation;
 
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import io.batondb.verification.simulation.storage.StoredRow;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,6 +75,25 @@ final class ReplayScenarioTest extends ReplayFixture {
 
   private List<MarkedRow> replayRows(LossReport report) {
     return simulation.awaitResult(simulation.getOperator().scanLoss(report, true), REPLAY_TIMEOUT);
+  }
+
+  /** A leader whose export a later one repeats from the log may have raised positions. */
+  @SeededTest
+  void completeExportOmitsTheRowsThatAnEarlierLeaderHasReadFromItsRowStore(long seed) {
+    startSinglePartition(seed);
+    writeRow(1, "kept");
+    LossReport report = loseWrites(() -> writeRow(2, "lost"));
+    StoredRow kept = simulation.getPair().getReplicas(WEST, 0).getFirst().findRows(0).stream().filter(row -> row.tableId() == client.getTableId()).findFirst().orElseThrow();
+    var storedRows = new RowBlock.Builder();
+    storedRows.add(kept.key(), kept.value(), kept.version());
+    RowBlock.Reader reader = storedRows.build().createReader();
+    reader.advance();
+    var exportedRows = new RowBlock.Builder();
+    LostRow.forStoredRow(kept.tableId(), report.partitions().getFirst().cutPosition() + 1, reader, null).addTo(exportedRows);
+    var batch = new Batch(new ProducerId(ProducerId.Kind.INBOUND, seed, seed), 0, 1, 0, LostRow.getExportTableId(report.epoch()), exportedRows.build());
+    simulation.awaitResult(client.callServer(Destination.OWNER_LEADER, new WriteRequest(0, report.epoch(), 0, batch), WriteResponse.class));
+
+    assertThat(replayRows(report)).extracting(MarkedRow::state).containsExactly(MarkedRow.State.MISSING);
   }
 
   /** See journal/random-seed-failures.md. */
