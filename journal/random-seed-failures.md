@@ -19,6 +19,7 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 6200676, `79a8964` | A discard of the Standby caused two reports of a possible loss. | A replica noted the epoch in which it learned of the discard. If that was after the first report, it found no report for that epoch when it became the leader. | It uses the epoch of its wait. | `DiscardedWitnessScenarioTest#leaderThatLearns*` |
 | 6104759, `39e52b9` | A load never ended. | [An unconfirmed time stayed behind every clock](unsupported-time-stalls-load.md). | It advances to its earliest witness. | `ClockStartScenarioTest#timeOfACorrected*` |
 | 5008228, `37b9cfb` | A row that the Active had was `missing`. | A second failover had lost its replay. The replay of that report wrote it one version lower again, which the first report took for an older row. | Such a row is `recovered`. A replay still raises its version. | `ReplayScenarioTest#rowWhoseReplay*` |
+| 6402971, near `cec78d5` | A complete export listed a row that was not lost. | A leader without the tail in its log had exported from its row store, in which a snapshot had raised a position above the cut. The next leader's export did not replace that row. | A complete export is read without the rows from a row store. | `ReplayScenarioTest#completeExportOmits*` |
 
 Seeds 6103928, 6104994 and 6151551 of `39e52b9` had the symptom of 6200676. Only their logs were read, not their traces.
 
@@ -32,6 +33,10 @@ Each check was changed only as far as the cause requires.
 | 6001225, `39e52b9` | A recovery during a failover can revive uncommitted entries. They fork the stream, and the final report has a lower cut. | After such a revival, `LossStatusCheck` lets NOT_LOST become MAY_BE_LOST, if the write has survived or was never acknowledged. | `RecoveryScenarioTest#recoveryDuringAFailoverThatRevives*` |
 | 6200695, `79a8964` | A restore of several disks can revive such entries too. | `DurableLogs` compares the copies with the logs that they replace. | `DeposedLeaderScenarioTest#restoredUncommitted*` |
 | 6300405, `0d41dfe` | Rows that the Standby has got in a snapshot may leave the Active's log, like those that it has applied. | `LossCheck` uses the positions that the Standby has reported. | `ReleasedRowExportScenarioTest#rowsThatASnapshot*` |
+| 6400822, near `cec78d5` | A replaced replica exports entries that were never committed, and a replay may write them. | `ReplayCheck` accepts the unverified rows that `LossCheck` accepts in an export. | `RecoveryExportScenarioTest#uncommittedWrite*` |
+| 6400654, the same | A replica applies a committed row before its own fsync, so its intact disk may lack it after a power loss. | `IntactDiskCheck` compares with the durable log at each restart. | `RecoveryExportScenarioTest#survivorNeedNot*` |
+| 6400451, the same | A recovery begins an epoch too, and the other partitions rightly acknowledge writes of the previous one. | `GatewayCheck` uses the epoch of the last failover. | none |
+| 6403638, the same | A paused witness objected to an old disk after that had caught up, and the injector had then restored a second one. The product rightly waits for `recover`. | The simulated operator runs it. | none |
 | 6200588, `79a8964` | A workload took a load's version from a client clock that was 25 minutes ahead. The product rightly holds that load while the time is unconfirmed. | The version is at most 30 s ahead. | `ClockStartScenarioTest#versionAheadOfAnUnconfirmedTime*` has the product's side |
 
 ## The simulator's speed

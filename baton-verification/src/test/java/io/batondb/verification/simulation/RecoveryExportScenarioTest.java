@@ -24,6 +24,8 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
@@ -31,6 +33,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -204,6 +208,70 @@ class RecoveryExportScenarioTest {
         .noneMatch(MarkedRow::isReplayable);
     simulation.awaitResult(client.dropTables());
     simulation.finishAndVerify();
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void uncommittedWriteOfAReplacedLeaderMayBeReplayed(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, Duration.ofMillis(200));
+    Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
+    simulation.runFor(SETTLE_TIME);
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(PathFilter.fromTo(_ -> true, _ -> true).restrictToLane(Lane.RAFT));
+    RowKey.listKeysByPartition(pair.getPartitionCount())
+        .forEach(key -> client.put(new RowKey(key.parcel(), 1)));
+    simulation.runUntil("the writes had timed out", client::isIdle);
+    pair.getServers(EAST).forEach(SimulatedServer::cutPower);
+    cut.cancel();
+
+    assertThat(recoverAndScanLoss(simulation, lag)).anyMatch(MarkedRow::isReplayable);
+
+    simulation.replayLoss(pair.getLossReports().getFirst());
+    simulation.finishAndVerify();
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void survivorNeedNotExportARowThatItHasAppliedButNotSynced(long seed) {
+    recoverFromSurvivorWithUnsyncedLog(seed, /* keepsUnsyncedRows= */ false).finishAndVerify();
+  }
+
+  /** See journal/rows-ahead-of-the-log.md. */
+  @Test
+  @ExpectedFailure("the pair's replicas were equal")
+  void rowsThatTheSurvivorHasFlushedAheadOfItsLogReachTheStandby() {
+    LongStream.rangeClosed(1, 10)
+        .forEach(seed ->
+            recoverFromSurvivorWithUnsyncedLog(seed, /* keepsUnsyncedRows= */ true)
+                .finishAndVerify());
+  }
+
+  private static Simulation recoverFromSurvivorWithUnsyncedLog(
+      long seed, boolean keepsUnsyncedRows) {
+    var simulation = new Simulation(seed);
+    SimulatedServer survivor = simulation.getPair().getServers(EAST).getLast();
+    Scenario.writeToEveryPartition(simulation);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable latency = survivor.getDisk().addLatency(Duration.ofSeconds(20));
+    DiskImage image = survivor.getDisk().getImage();
+    DiskImage syncedImage = image.createBlockImage();
+    IntStream.range(0, 10).forEach(_ -> writeHop(simulation, 1));
+    simulation.runFor(Duration.ofMillis(500));
+    // A power loss keeps a random part of the unsynced log entries, and another of the rows.
+    survivor.cutPower();
+    latency.cancel();
+    if (!keepsUnsyncedRows) {
+      image.restoreRows(syncedImage);
+    }
+    RecoveryScenarioTest.eraseDisks(simulation, EAST, 2);
+    survivor.start();
+    recoverAndWrite(simulation, lag);
+    return simulation;
   }
 
   @SeededTest

@@ -1,13 +1,6 @@
 package io.batondb.verification.simulation;
 
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
-import io.batondb.verification.simulation.storage.StoredRow;
-import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.message.WriteRequest;
-import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.message.LostRow;
-import io.batondb.protocol.message.Batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,17 +13,24 @@ import io.batondb.producer.loss.MarkedRow.State;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -83,17 +83,36 @@ final class ReplayScenarioTest extends ReplayFixture {
     startSinglePartition(seed);
     writeRow(1, "kept");
     LossReport report = loseWrites(() -> writeRow(2, "lost"));
-    StoredRow kept = simulation.getPair().getReplicas(WEST, 0).getFirst().findRows(0).stream().filter(row -> row.tableId() == client.getTableId()).findFirst().orElseThrow();
+    StoredRow kept =
+        simulation.getPair().getReplicas(WEST, 0).getFirst().findRows(0).stream()
+            .filter(row -> row.tableId() == client.getTableId())
+            .findFirst()
+            .orElseThrow();
     var storedRows = new RowBlock.Builder();
     storedRows.add(kept.key(), kept.value(), kept.version());
     RowBlock.Reader reader = storedRows.build().createReader();
     reader.advance();
     var exportedRows = new RowBlock.Builder();
-    LostRow.forStoredRow(kept.tableId(), report.partitions().getFirst().cutPosition() + 1, reader, null).addTo(exportedRows);
-    var batch = new Batch(new ProducerId(ProducerId.Kind.INBOUND, seed, seed), 0, 1, 0, LostRow.getExportTableId(report.epoch()), exportedRows.build());
-    simulation.awaitResult(client.callServer(Destination.OWNER_LEADER, new WriteRequest(0, report.epoch(), 0, batch), WriteResponse.class));
+    LostRow.forStoredRow(
+            kept.tableId(), report.partitions().getFirst().cutPosition() + 1, reader, null)
+        .addTo(exportedRows);
+    var batch =
+        new Batch(
+            new ProducerId(ProducerId.Kind.INBOUND, seed, seed),
+            0,
+            1,
+            0,
+            LostRow.getExportTableId(report.epoch()),
+            exportedRows.build());
+    simulation.awaitResult(
+        client.callServer(
+            Destination.OWNER_LEADER,
+            new WriteRequest(0, report.epoch(), 0, batch),
+            WriteResponse.class));
 
-    assertThat(replayRows(report)).extracting(MarkedRow::state).containsExactly(MarkedRow.State.MISSING);
+    assertThat(replayRows(report))
+        .extracting(MarkedRow::state)
+        .containsExactly(MarkedRow.State.MISSING);
   }
 
   /** See journal/random-seed-failures.md. */

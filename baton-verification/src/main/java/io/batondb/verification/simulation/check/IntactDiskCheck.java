@@ -4,6 +4,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.LostRow;
+import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.storage.DiskImage;
@@ -48,6 +49,24 @@ public final class IntactDiskCheck {
             .computeIfAbsent(server.createReceipt(partition, row), _ -> new HashSet<>())
             .add(new Holder(server, server.getDisk().getImage())));
     pair.addLossObserver(this::recordFirstLogPositions);
+    pair.addRestartObserver((server, _) -> removeUnsyncedRows(server));
+  }
+
+  /** A replica applies a committed row before its own fsync, which a crash may have prevented. */
+  private void removeUnsyncedRows(SimulatedServer server) {
+    DiskImage image = server.getDisk().getImage();
+    var holder = new Holder(server, image);
+    var endPositions = new HashMap<Integer, Long>();
+    holdersByRow.forEach((receipt, holders) -> {
+      if (holders.contains(holder)
+          && receipt.position()
+              > endPositions.computeIfAbsent(
+                  receipt.partition(),
+                  partition ->
+                      DurableRange.findEndPosition(image, partition).orElse(Long.MAX_VALUE))) {
+        holders.remove(holder);
+      }
+    });
   }
 
   private void recordFirstLogPositions(LossReport report) {

@@ -336,8 +336,28 @@ public final class LossCheck {
   /** Call it once every report is final and everything has caught up. */
   public void verify(CommittedRows thirdRows) {
     checkReports();
-    checkReplayedRows(selectReplayedRows(thirdRows));
+    ReplayCheck.verify(
+        rows, pair.getLossReports(), this::listReplayableRows, selectReplayedRows(thirdRows));
     checkReads();
+  }
+
+  /** Returns the lost rows of {@code report}, and the unverified ones that its export has too. */
+  private List<StreamRow> listReplayableRows(LossReport report) {
+    Stream<StreamRow> unverifiedRows =
+        rows.getAllRows().stream()
+            .filter(row -> row.row().tableId() == LostRow.getExportTableId(report.epoch()))
+            .filter(row -> row.decodeLostRow().isMutation())
+            .filter(row -> isUnverified(report, describeExportedRow(row)))
+            .map(row ->
+                new StreamRow(
+                    row.partition(),
+                    row.epoch(),
+                    row.decodeLostRow().kind(),
+                    (StoredRow) describeExportedRow(row).getLast(),
+                    row.appliedAt()));
+    return Stream.concat(rows.getLostRows(report).stream(), unverifiedRows)
+        .filter(row -> !row.isExported())
+        .toList();
   }
 
   private void checkReports() {
@@ -496,7 +516,7 @@ public final class LossCheck {
   /**
    * Requires that each row exported from a row store was committed, and is above the cut of {@code
    * report}. A snapshot may have raised its position. If another leader has completed the export
-   * from its log, that must have replaced the row. Returns all other rows.
+   * from its log, that must have replaced a row at its own position. Returns all other rows.
    */
   private List<StreamRow> checkStoredRows(LossReport report, List<StreamRow> candidates) {
     Set<StoredRow> committed =
@@ -515,7 +535,9 @@ public final class LossCheck {
         throw new AssertionError("P7: the exported %s was never committed".formatted(row));
       }
       if (row.row().tableId() == LostRow.getExportTableId(report.epoch())
-          && ((Boolean.TRUE.equals(report.exportComplete()) && !isReplaced(row, candidates))
+          && ((Boolean.TRUE.equals(report.exportComplete())
+                  && !isReplaced(row, candidates)
+                  && !hasRaisedPosition(row))
               || !isAboveCut(report.epoch(), row.partition(), lost.position()))) {
         throw new AssertionError(
             "P7: the exported %s does not belong to %s".formatted(row, report));
@@ -570,6 +592,11 @@ public final class LossCheck {
                 write.isDelete() ? entry.value() == null : write.getValue().equals(entry.value()));
   }
 
+  private boolean hasRaisedPosition(StreamRow exported) {
+    Object row = describeExportedRow(exported).getLast();
+    return rows.getAllRows().stream().noneMatch(committed -> committed.row().equals(row));
+  }
+
   private static boolean isReplaced(StreamRow stored, List<StreamRow> candidates) {
     return candidates.stream()
         .filter(other -> other.row().tableId() == stored.row().tableId())
@@ -587,59 +614,5 @@ public final class LossCheck {
         row.partition(),
         lost.kind(),
         new StoredRow(lost.tableId(), lost.key(), lost.value(), lost.version(), lost.position()));
-  }
-
-  /**
-   * A replayed row ranks below its lost original, and below every client write that followed that
-   * failover. Only to replace a row of a load or link may it have that row's version, which is at
-   * most its original's; and then the original has not been sent again.
-   */
-  private void checkReplayedRows(Predicate<StreamRow> isReplayed) {
-    List<StreamRow> surviving = rows.getSurvivingRows();
-    var originals = new HashMap<RowKey.Entry, Long>();
-    var originalVersions = new HashMap<RowKey.Entry, Long>();
-    for (LossReport report : pair.getLossReports()) {
-      rows.getLostRows(report).stream()
-          .filter(row -> !row.isExported())
-          .forEach(row ->
-              originalVersions.merge(
-                  RowKey.decodeEntry(row.row()), row.row().version(), Math::max));
-      var firstVersions = new HashMap<Integer, Long>();
-      surviving.stream()
-          .filter(row -> row.epoch() >= report.epoch() && !row.kind().isBulk())
-          .forEach(row -> firstVersions.merge(row.partition(), row.row().version(), Math::min));
-      rows.getLostRows(report).stream()
-          .filter(row -> !row.isExported())
-          .forEach(row ->
-              originals.merge(
-                  RowKey.decodeEntry(row.row()),
-                  Math.min(
-                      row.row().version(),
-                      firstVersions.getOrDefault(row.partition(), Long.MAX_VALUE)),
-                  Math::max));
-    }
-    var bulkVersions = new HashSet<Map.Entry<String, Long>>();
-    var sentPuts = new HashSet<RowKey.Entry>();
-    for (StreamRow row : surviving.stream().filter(candidate -> !candidate.isExported()).toList()) {
-      RowKey.Entry entry = RowKey.decodeEntry(row.row());
-      long version = row.row().version();
-      // A higher version may have followed the replay's look-up, and then stays.
-      boolean replacesBulkRow =
-          bulkVersions.contains(Map.entry(entry.key(), version))
-              && version <= originalVersions.getOrDefault(entry, 0L)
-              && !sentPuts.contains(entry);
-      if (row.kind().isBulk()) {
-        bulkVersions.add(Map.entry(entry.key(), version));
-      }
-      if (!isReplayed.test(row) && entry.value() != null) {
-        sentPuts.add(entry);
-      }
-      if (isReplayed.test(row)
-          && !replacesBulkRow
-          && version >= originals.getOrDefault(entry, 0L)) {
-        throw new AssertionError(
-            "P7: the replayed %s was not lost, or can overwrite a newer row".formatted(row));
-      }
-    }
   }
 }

@@ -6,7 +6,9 @@ import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.GroupLog;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,14 @@ public record DurableRange(
     boolean fence,
     long checksum,
     @Nullable StreamRecord record) {
+  /** Returns where the log of {@code partition} ends, unless {@code image} has no record of it. */
+  public static Optional<Long> findEndPosition(DiskImage image, int partition) {
+    return Optional.ofNullable(image.findIdentity())
+        .map(identity -> identity.members().get(partition))
+        .map(member -> findFloor(image.getLog(member.groupId()), Long.MAX_VALUE))
+        .map(DurableRange::endPosition);
+  }
+
   /** Returns the latest part of {@code log} that holds {@code position}, or null. */
   static @Nullable DurableRange find(GroupLog log, long position) {
     DurableRange range = findFloor(log, position);

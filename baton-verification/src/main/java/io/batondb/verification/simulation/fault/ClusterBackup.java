@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -167,11 +166,7 @@ public final class ClusterBackup {
   }
 
   private boolean isStandbyAhead(DiskImage image, int partition) {
-    long endPosition =
-        Optional.ofNullable(Objects.requireNonNull(image.findIdentity()).members().get(partition))
-            .map(member -> DurableRange.findFloor(image.getLog(member.groupId()), Long.MAX_VALUE))
-            .map(DurableRange::endPosition)
-            .orElse(0L);
+    long endPosition = DurableRange.findEndPosition(image, partition).orElse(0L);
     String standby = Objects.requireNonNull(pair.getRoles().getPeer(pair.getRoles().getOwner()));
     return pair.streamAppliedLogs(standby, partition)
         .anyMatch(log -> log.getHead().position() > endPosition);

@@ -8,6 +8,7 @@ import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
@@ -99,6 +100,7 @@ final class RestoredDiskCheck {
       finished = true;
       deployment.getEvents().logEvent("the copy of " + server + " has no witness");
       finishWhenCaughtUp();
+      recoverAfterLateObjection();
     } else {
       throw new AssertionError(
           "P9: server=%s trusts a disk at sequence=%d, although %s have seen more"
@@ -112,6 +114,24 @@ final class RestoredDiskCheck {
       finish();
     } else {
       deployment.getEvents().schedule(POLL_INTERVAL, this::finishWhenCaughtUp);
+    }
+  }
+
+  /**
+   * A witness that was unreachable can object after the copy has caught up, and another disk has
+   * failed. The operator then answers NO_QUORUM as the runbook says.
+   */
+  private void recoverAfterLateObjection() {
+    if (isCopyGone()) {
+      return;
+    }
+    if (Objects.requireNonNull(copy.findIdentity()).diskId() == diskId) {
+      deployment.getEvents().schedule(POLL_INTERVAL, this::recoverAfterLateObjection);
+    } else if (deployment.getPair().getServers(server.getInfo().cluster()).stream()
+        .anyMatch(other -> !other.equals(server) && !other.isReady())) {
+      deployment.getEvents().logEvent("a late objection to " + server + " meets another fault");
+      deployment.permitLastResorts();
+      RecoveryOperator.createAtConsole(deployment).start();
     }
   }
 
