@@ -118,6 +118,9 @@ def run_bench(deployment: Deployment, options: argparse.Namespace) -> None:
     arguments = ["bench", "--json", f"--config={deployment.directory}/client.yaml", *rates, f"--start-at={start_time:%Y-%m-%dT%H:%M:%SZ}",
                  f"--clients={worker_count * (CLIENTS_PER_HOST if role == 'client' else 1)}", f"--worker-count={worker_count}",
                  f"--worker-index={deployment.get_index(options.host)}", *options.bench_options]
+    if role == "client":
+        # By default, bench leaves most cores to the servers.
+        arguments.append(f"--threads={max(1, os.cpu_count() - 1)}")
     if role == "client" and options.switchover_every:
         arguments.append(f"--switchover-every={options.switchover_every}")
     os.execv(deployment.baton, [deployment.baton, *arguments])

@@ -9,6 +9,7 @@ import json
 import re
 import ssl
 import statistics
+import subprocess
 import time
 import urllib.request
 from pathlib import Path
@@ -30,6 +31,12 @@ def read_thread_seconds(pid: int) -> dict[str, float]:
     return seconds
 
 
+def read_segment_counts(pid: int) -> dict[str, int]:
+    """Returns the TCP segments of each of the process's sockets. The machine's total would include those of a tunnel."""
+    lines = subprocess.check_output(["ss", "--tcp", "--info", "--numeric", "--oneline", "--processes"], text=True).splitlines()
+    return {" ".join(line.split()[3:5]): sum(map(int, re.findall(r" segs_(?:in|out):(\d+)", line))) for line in lines if f"pid={pid}," in line}
+
+
 def read_metrics(url: str, tls_directory: Path) -> dict[str, float]:
     context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
     context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
@@ -40,17 +47,17 @@ def read_metrics(url: str, tls_directory: Path) -> dict[str, float]:
 def read_counters(options: argparse.Namespace) -> dict[str, float]:
     cpu_ticks = map(int, Path("/proc/stat").read_text().split()[1:])
     counters = {f"cores {name}": ticks / TICKS_PER_SECOND for name, ticks in zip(CPU_FIELDS, cpu_ticks)}
-    tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))))
-    counters |= {"packets": int(tcp["InSegs"]) + int(tcp["OutSegs"]), "retransmissions": int(tcp["RetransSegs"]), "time": time.time()}
-    counters |= read_thread_seconds(options.pid)
+    counters |= {"time": time.time()} | read_thread_seconds(options.pid)
     return counters | (read_metrics(options.metrics_url, options.tls_directory) if options.metrics_url else {})
 
 
 def record_rates(options: argparse.Namespace) -> None:
     time.sleep(max(0.0, options.start_at - time.time()))
-    first = read_counters(options)
+    first, first_segment_counts = read_counters(options), read_segment_counts(options.pid)
     time.sleep(options.seconds)
     last = read_counters(options)
+    # A socket that has closed meanwhile is not counted.
+    last["packets"] = sum(count - first_segment_counts.get(socket, 0) for socket, count in read_segment_counts(options.pid).items())
     elapsed_seconds = last.pop("time") - first["time"]
     rates = {name: (value - first.get(name, 0)) / elapsed_seconds for name, value in last.items()}
     print(json.dumps({"group": options.group, "name": options.name, "rates": rates}))
