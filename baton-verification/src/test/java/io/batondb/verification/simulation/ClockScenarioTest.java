@@ -128,6 +128,19 @@ final class ClockScenarioTest extends ClockFixture {
     assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).contains(EAST);
   }
 
+  /** Its monotonic clock may be slow, and its cluster has no majority of clocks. */
+  @SeededTest
+  void loneServerFollowsTheOtherSiteAsFarAsItsOwnClock(long seed) {
+    startWithRows(seed);
+    List<SimulatedServer> east = getServers(EAST);
+    east.subList(1, 3).forEach(SimulatedServer::kill);
+
+    stepAllClocks(Duration.ofSeconds(4));
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(haveTime(east.subList(0, 1), Duration.ofSeconds(4))).isTrue();
+  }
+
   @SeededTest
   void smallStepsOfOneSiteAndTheRoleStoreDoNotAddUpWhileTheOtherIsDown(long seed) {
     startWithRows(seed);

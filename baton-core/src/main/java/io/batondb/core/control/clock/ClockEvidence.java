@@ -1,5 +1,7 @@
 package io.batondb.core.control.clock;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ record ClockEvidence(
     boolean hasRemoteSite,
     boolean roleStoreProbed,
     boolean complete) {
+
+  ClockReading getEarliestLocalClock() {
+    return Collections.min(localClocks, Comparator.comparingLong(ClockReading::offsetMicros));
+  }
 
   boolean doSitesAgree() {
     return localSite != null

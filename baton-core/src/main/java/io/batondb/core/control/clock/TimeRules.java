@@ -97,7 +97,7 @@ final class TimeRules {
     // clock may be that of either site, so it is a second witness only if there is no other.
     return advanceToEarliest(
         base,
-        evidence.localSite(),
+        Objects.requireNonNullElseGet(evidence.localSite(), evidence::getEarliestLocalClock),
         evidence.hasRemoteSite() ? evidence.remoteSite() : evidence.roleStore());
   }
 
