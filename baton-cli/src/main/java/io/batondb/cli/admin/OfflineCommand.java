@@ -1,8 +1,16 @@
 package io.batondb.cli.admin;
 
+import io.batondb.cli.ExitStatus;
 import io.batondb.cli.PairSession;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Transition;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -11,6 +19,11 @@ import picocli.CommandLine.Parameters;
     name = "offline",
     description = "Takes the Standby out of the pair for maintenance. 'rejoin' brings it back.")
 public final class OfflineCommand extends TransitionCommand {
+  /** Covers an election, and the new epoch of a restart. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
   @Parameters(paramLabel = "CLUSTER", description = "The Standby.")
   String target = "";
 
@@ -22,7 +35,37 @@ public final class OfflineCommand extends TransitionCommand {
   @Override
   int runCommand(PairSession session, TransitionRunner runner)
       throws IOException, InterruptedException {
-    return printResult(
-        runner.run(TransitionRunner.createRequest(Transition.Kind.OFFLINE, target, false)));
+    int exitStatus =
+        printResult(
+            runner.run(TransitionRunner.createRequest(Transition.Kind.OFFLINE, target, false)));
+    if (exitStatus == ExitStatus.OK) {
+      requireWrites(session);
+    }
+    return exitStatus;
+  }
+
+  /** An operator often runs this command to get writes back, which it does not always achieve. */
+  private void requireWrites(PairSession session) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    PairStatus status = session.getStatus();
+    while (status.readiness().writes() == Readiness.Verdict.BLOCKED) {
+      if (System.nanoTime() - startNanos > WRITE_TIMEOUT.toNanos()) {
+        throw new BatonException(
+            ErrorCode.UNAVAILABLE,
+            "cluster=%s is Offline, but writes are still blocked: %s"
+                .formatted(target, describeCauses(status)));
+      }
+      Thread.sleep(POLL_INTERVAL);
+      status = session.getStatus();
+    }
+  }
+
+  private static String describeCauses(PairStatus status) {
+    List<String> causes =
+        status.problems().stream()
+            .filter(problem -> problem.kind().blocks(Problem.Action.WRITE))
+            .map(Problem::describe)
+            .toList();
+    return String.join("; ", causes.isEmpty() ? status.readiness().writeBlockers() : causes);
   }
 }

@@ -49,6 +49,7 @@ public final class RepairTimeCommand implements Subcommand {
       List<Problem> problems =
           status.problems().stream()
               .filter(problem -> problem.kind() == Problem.Kind.FUTURE_STREAM_TIME)
+              .flatMap(Problem::splitByPartition)
               .toList();
       return confirmed ? repairPartitions(session, problems) : listPartitions(problems);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,13 +73,11 @@ public final class ServerActivity {
     return revision == null ? 0 : context.waitClock().getMillis() - revision.firstReadMillis();
   }
 
-  /** Returns an agreed time after which none of the records was written. */
-  public long getLastUpdateTimeMillis() {
-    return serverIds.stream().mapToLong(this::getUpdateTimeMillis).max().orElse(0);
-  }
-
-  /** A record without a time has replaced one that may be as recent as its own first read. */
-  private long getUpdateTimeMillis(int serverId) {
+  /**
+   * Returns an agreed time after which the record of {@code serverId} was not written. A record
+   * without a time has replaced one that may be as recent as its own first read.
+   */
+  public long getUpdateTimeMillis(int serverId) {
     Revision revision = revisionsByServer.get(serverId);
     if (revision == null) {
       return context.getTimeMillis();
@@ -92,10 +91,10 @@ public final class ServerActivity {
         : context.getTimeMillis() - getSilenceMillis(serverId);
   }
 
-  /** Returns the conditions of a transaction that no existing record has changed since its read. */
-  public Stream<RoleStore.Check> createChecks() {
+  /** Returns the conditions of a transaction that no selected record has changed since its read. */
+  public Stream<RoleStore.Check> createChecks(IntPredicate selectsServerId) {
     return revisionsByServer.entrySet().stream()
-        .filter(entry -> entry.getValue().version() > 0)
+        .filter(entry -> entry.getValue().version() > 0 && selectsServerId.test(entry.getKey()))
         .map(entry ->
             new RoleStore.Check(
                 Documents.getServerPath(entry.getKey()), entry.getValue().version()));

@@ -280,10 +280,8 @@ public sealed interface PeerMessage extends Message {
    * Says that a server has the role record of {@code roleVersion}, and that for {@code millis} it
    * has had no heartbeat from the other cluster, and no record other than this one and its
    * predecessor.
-   *
-   * @param grantAgeMillis like {@code millis}, but continued across records with the same grantors
    */
-  record RemoteHeartbeatAge(long roleVersion, long millis, long grantAgeMillis) {}
+  record RemoteHeartbeatAge(long roleVersion, long millis) {}
 
   /** The state of one server, and of the partitions that it leads. */
   record Report(

@@ -10,6 +10,7 @@ import java.util.SortedMap;
  * @param obstacles by partition, for those that the server leads
  * @param diskFull whether the server has replicas, and its disk has reached the reserve
  * @param replacedPartitions those of which the server has a replica that is outside its group
+ * @param awaitedServerIds by partition, the servers without which a suspect replica grants no vote
  * @param unresponsiveServerIds the peers that send this server no heartbeats
  * @param ownerHeartbeatAgeMillis for how long no server of the Active has updated its record in the
  *     role store; 0 except on the Standby's controller
@@ -18,6 +19,8 @@ public record ServerConditions(
     SortedMap<Integer, WriteObstacle> obstacles,
     boolean diskFull,
     List<Integer> replacedPartitions,
+    SortedMap<Integer, List<Integer>> awaitedServerIds,
     List<Integer> unresponsiveServerIds,
     List<RoleStoreContact> roleStoreMembers,
-    long ownerHeartbeatAgeMillis) {}
+    long ownerHeartbeatAgeMillis,
+    LossEvidence lossEvidence) {}

@@ -1,6 +1,5 @@
 package io.batondb.core.node;
 
-import io.batondb.core.common.ProblemSource;
 import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.disk.DiskRegistration;
@@ -12,8 +11,6 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
-import io.batondb.protocol.cluster.Problem;
-import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.RaftMessage;
 import java.util.List;
@@ -22,7 +19,7 @@ import java.util.List;
  * Records the evidence with which replicas continue after a restart although a voter is missing: a
  * clean stop, and the exclusions of absent voters. See journal/restored-disk-forks.md.
  */
-final class RestartGuard implements ProblemSource {
+final class RestartGuard {
   private final ControlContext context;
   private final DiskRegistration registration;
   private final VoterExclusions exclusions;
@@ -117,40 +114,5 @@ final class RestartGuard implements ProblemSource {
     stopped = true;
     // The flush of the messages that have been admitted is already scheduled.
     context.scheduler().execute(() -> registration.writeStopMarker(onDurable));
-  }
-
-  @Override
-  public void collectProblems(List<Problem> problems) {
-    List<Replica> blocked =
-        shard.getReplicas().stream()
-            .filter(replica -> replica.getRestartCheck().isBlockingQuorum())
-            .toList();
-    if (blocked.isEmpty()) {
-      return;
-    }
-    List<String> awaitedServers =
-        blocked.stream()
-            .flatMap(replica -> replica.getRestartCheck().listAwaitedVoters().stream())
-            .map(memberId -> getServerName(MemberIds.getServerId(memberId)))
-            .distinct()
-            .sorted()
-            .toList();
-    problems.add(
-        new Problem(
-            Problem.Kind.NO_QUORUM,
-            context.getCluster(),
-            context.self().name(),
-            null,
-            "its log is a copy or is damaged, so it cannot prove that it has every acknowledged write of %d partitions, such as partition=%d; start servers=%s on their own disks, or if those are lost, run 'baton recover --cluster %s --accept-data-loss'"
-                .formatted(
-                    blocked.size(),
-                    blocked.getFirst().getPartition(),
-                    awaitedServers,
-                    context.getCluster())));
-  }
-
-  private String getServerName(int serverId) {
-    ServerInfo server = context.metadata().getTopology().findServer(serverId);
-    return server == null ? "serverId=" + serverId : server.name();
   }
 }

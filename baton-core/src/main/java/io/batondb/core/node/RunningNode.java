@@ -150,7 +150,6 @@ final class RunningNode {
     problemSources.add(context.clock());
     problemSources.add(diskGuard);
     restartGuard = new RestartGuard(context, registration, witness, shard);
-    problemSources.add(restartGuard);
     problemSources.add(context.storeAudit());
     problemSources.add(peers);
     linkedReleases = new LinkedReleases(context, shard.getRouterPool());
@@ -164,7 +163,7 @@ final class RunningNode {
     controller =
         new Controller(
             context,
-            statusCollector::collectStatus,
+            statusCollector::collectRound,
             onConfirmed -> MarkerRound.sendMarkers(context, shard.getReplicas(), onConfirmed),
             drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
@@ -197,6 +196,7 @@ final class RunningNode {
                 statusCollector.collectStatus(status -> onProblems.accept(status.problems())),
             LoggerFactory.getLogger(ProblemLog.class)::warn);
     automaticFailover = new AutomaticFailover(context, controller, statusCollector, transitions);
+    problemSources.add(automaticFailover);
     problemSources.add(
         problems -> shard.getReplicas().forEach(replica -> replica.collectProblems(problems)));
   }

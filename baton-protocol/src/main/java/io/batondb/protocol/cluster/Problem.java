@@ -1,5 +1,8 @@
 package io.batondb.protocol.cluster;
 
+import java.util.stream.Stream;
+import io.batondb.protocol.Unmodifiable;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +14,28 @@ import org.jspecify.annotations.Nullable;
  * @param server the affected server, or null if it is the whole cluster or partition
  * @param partition the affected partition, or null if it is not one in particular
  * @param message the cause, and the command that corrects it
+ * @param partitions every partition that reports this cause
  */
 public record Problem(
     Kind kind,
     String cluster,
     @Nullable String server,
     @Nullable Integer partition,
-    String message) {
+    String message,
+    List<Integer> partitions) {
+  public Problem {
+    partitions = Unmodifiable.copyList(partitions);
+  }
+
+  /** Creates a problem of at most one partition. */
+  public Problem(
+      Kind kind,
+      String cluster,
+      @Nullable String server,
+      @Nullable Integer partition,
+      String message) {
+    this(kind, cluster, server, partition, message, partition == null ? List.of() : List.of(partition));
+  }
 
   /** An action that a problem can block. */
   public enum Action {
@@ -80,6 +98,14 @@ public record Problem(
     STREAM_FORK(Action.WRITE, Action.SWITCHOVER),
     /** A partition of the Active may have lost committed records, and is being repaired. */
     STREAM_ROLLBACK(Action.WRITE, Action.SWITCHOVER),
+    /** The Standby lacks the recent records of some partitions, which a failover would lose. */
+    STANDBY_NOT_RECEIVING,
+    /** Automatic failover is on, but would not start, or has not. */
+    AUTOMATIC_FAILOVER_BLOCKED,
+    /** A partition has one voter, although its cluster has more servers. */
+    SINGLE_VOTER,
+    /** Most voters of a partition are in one of its cluster's zones. */
+    ZONE_MAJORITY,
     /** A partition has no leader that a majority of its replicas follows. */
     NO_QUORUM(Action.WRITE, Action.SWITCHOVER, Action.FAILOVER);
 
@@ -93,6 +119,11 @@ public record Problem(
     public boolean blocks(Action action) {
       return blockedActions.contains(action);
     }
+  }
+
+  /** Returns one problem for each of {@link #partitions}. */
+  public Stream<Problem> splitByPartition() {
+    return partitions.stream().map(index -> new Problem(kind, cluster, server, index, message));
   }
 
   /** Returns the cluster, the server and the partition as {@code name=value} pairs. */

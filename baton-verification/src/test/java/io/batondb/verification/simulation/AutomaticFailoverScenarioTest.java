@@ -1,15 +1,21 @@
 package io.batondb.verification.simulation;
 
+import static io.batondb.protocol.cluster.Problem.Kind.AUTOMATIC_FAILOVER_BLOCKED;
+import static io.batondb.protocol.cluster.Problem.Kind.NO_QUORUM;
+import static io.batondb.protocol.cluster.Problem.Kind.STANDBY_NOT_RECEIVING;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
@@ -19,6 +25,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An automatic failover promotes only while it is turned on, and with proof of its loss bound. */
 class AutomaticFailoverScenarioTest {
@@ -122,7 +130,79 @@ class AutomaticFailoverScenarioTest {
 
     assertThat(pair.getRoles().transition()).isNull();
     assertThat(pair.getRoles().getActive()).isEqualTo(EAST);
+    assertThat(listProblemKinds(simulation)).containsOnlyOnce(AUTOMATIC_FAILOVER_BLOCKED);
     Scenario.completeFailover(simulation);
+  }
+
+  @SeededTest
+  void restartOfOneStandbyServerPreventsNoFailover(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    SimulatedServer restarted = pair.getServers(WEST).get((int) (seed % 3));
+    restarted.kill();
+    restarted.start();
+
+    simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
+  }
+
+  @ParameterizedTest(name = "serverCount={0}")
+  @ValueSource(ints = {3, 5})
+  void activeWithoutAQuorumIsReplaced(int serverCount) {
+    var simulation =
+        new Simulation(new EventQueue(1), DeploymentSettings.DEFAULT.withServerCount(serverCount));
+    simulation.awaitResult(simulation.getOperator().setFailoverPolicy(POLICY));
+    SimulatedPair pair = simulation.getPair();
+    Scenario.startLoad(simulation);
+
+    pair.getReplicas(EAST, 0).subList(0, 2).forEach(SimulatedServer::cutPower);
+
+    simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
+    Scenario.writeToEveryPartition(simulation);
+  }
+
+  @SeededTest
+  void activeWithoutAQuorumStaysIfTheStandbyWasTooFarBehind(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    assertThat(listProblemKinds(simulation)).isEmpty();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(listProblemKinds(simulation))
+        .containsExactly(STANDBY_NOT_RECEIVING, AUTOMATIC_FAILOVER_BLOCKED);
+
+    pair.getServers(EAST).subList(0, 2).forEach(SimulatedServer::cutPower);
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().version()).isEqualTo(1);
+    assertThat(listProblemKinds(simulation)).containsExactly(NO_QUORUM, AUTOMATIC_FAILOVER_BLOCKED);
+    lag.cancel();
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(15));
+    assertThat(listProblemKinds(simulation)).isEmpty();
+  }
+
+  @SeededTest
+  void quorumThatOnlyTheRoleStoreHearsIsNotReplaced(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    simulation.awaitResult(
+        simulation.getOperator().setFailoverPolicy(new FailoverPolicy(true, 8000, 300_000)));
+    List<Machine> quorum =
+        pair.getServers(EAST).subList(1, 3).stream().map(SimulatedServer::getMachine).toList();
+    Predicate<Machine> others =
+        selectServers(pair, WEST).or(pair.getServers(EAST).getFirst().getMachine()::equals);
+
+    simulation.getNetwork().block(PathFilter.between(quorum::contains, others));
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().version()).isEqualTo(1);
+  }
+
+  private static List<Problem.Kind> listProblemKinds(Simulation simulation) {
+    return Scenario.getStatus(simulation).problems().stream().map(Problem::kind).toList();
   }
 
   @SeededTest

@@ -34,6 +34,7 @@ final class TimeRepairMemoryScenarioTest extends RetentionFixture {
   private long countDamagedPartitions() {
     return Scenario.getStatus(simulation).problems().stream()
         .filter(problem -> problem.kind() == Problem.Kind.FUTURE_STREAM_TIME)
+        .flatMap(Problem::splitByPartition)
         .count();
   }
 

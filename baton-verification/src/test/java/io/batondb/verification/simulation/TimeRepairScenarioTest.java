@@ -83,6 +83,7 @@ final class TimeRepairScenarioTest extends RetentionFixture {
   private long countProblems() {
     return Scenario.getStatus(simulation).problems().stream()
         .filter(problem -> problem.kind() == Problem.Kind.FUTURE_STREAM_TIME)
+        .flatMap(Problem::splitByPartition)
         .count();
   }
 

@@ -4,20 +4,20 @@ import io.batondb.core.common.WaitClock;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.peer.Peer;
 import io.batondb.core.control.peer.PeerNetwork;
+import io.batondb.core.message.LossEvidence;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Scheduler;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Computes what a majority of the grantors has confirmed, from their heartbeats and reports. */
 public final class GrantorQuorum {
-  private static final long UNKNOWN_AGE = -1;
-
   private final ServerInfo self;
   private final Scheduler scheduler;
   private final WaitClock waitClock;
@@ -25,7 +25,8 @@ public final class GrantorQuorum {
   private final PeerNetwork peers;
   private long ageRoleVersion;
   private long ageStartMillis;
-  private long grantAgeStartMillis;
+  private long grantorsStartMillis;
+  private final Map<Integer, Long> heartbeatMillisByServerId = new TreeMap<>();
   private @Nullable RoleRecord followedRoles;
 
   public GrantorQuorum(
@@ -40,14 +41,14 @@ public final class GrantorQuorum {
     this.metadata = metadata;
     this.peers = peers;
     ageStartMillis = waitClock.getMillis();
-    grantAgeStartMillis = ageStartMillis;
+    grantorsStartMillis = ageStartMillis;
   }
 
   /** The response to a heartbeat of the other cluster may renew a lease there. */
   public void recordHeartbeat(int serverId) {
     if (!peers.getPeer(serverId).getServer().cluster().equals(self.cluster())) {
       ageStartMillis = waitClock.getMillis();
-      grantAgeStartMillis = ageStartMillis;
+      heartbeatMillisByServerId.put(serverId, ageStartMillis);
     }
   }
 
@@ -112,7 +113,7 @@ public final class GrantorQuorum {
       ageStartMillis = waitClock.getMillis();
     }
     if (roles.version() != ageRoleVersion && !keepsGrantors(roles)) {
-      grantAgeStartMillis = waitClock.getMillis();
+      grantorsStartMillis = waitClock.getMillis();
     }
     ageRoleVersion = roles.version();
     followedRoles = roles;
@@ -129,9 +130,7 @@ public final class GrantorQuorum {
   public PeerMessage.RemoteHeartbeatAge getRemoteHeartbeatAge() {
     followRoleVersion();
     return new PeerMessage.RemoteHeartbeatAge(
-        ageRoleVersion,
-        waitClock.getMillis() - ageStartMillis,
-        waitClock.getMillis() - grantAgeStartMillis);
+        ageRoleVersion, waitClock.getMillis() - ageStartMillis);
   }
 
   public void recordHeartbeatAge(int serverId, PeerMessage.RemoteHeartbeatAge heartbeatAge) {
@@ -151,33 +150,18 @@ public final class GrantorQuorum {
         own.millis(), peer -> peer.getRemoteHeartbeatAgeMillis(own.roleVersion()), 0);
   }
 
-  /**
-   * Returns for how long a majority of each grantor list of this cluster had granted no lease to
-   * the other cluster at its last report, or nothing if no majority has reported under this
-   * server's role record.
-   */
-  public OptionalLong findGrantAgeMillis() {
-    long ageMillis =
-        getOwnMajorityValue(
-            getRemoteHeartbeatAge().grantAgeMillis(), this::getGrantAgeMillis, UNKNOWN_AGE);
-    return ageMillis == UNKNOWN_AGE ? OptionalLong.empty() : OptionalLong.of(ageMillis);
+  /** See {@link LossEvidence#grantorsAgeMillis}. */
+  public long getGrantorsAgeMillis() {
+    followRoleVersion();
+    return waitClock.getMillis() - grantorsStartMillis;
   }
 
-  /** Returns the shortest silence of the other cluster that a live server of this one reports. */
-  public long getMinGrantAgeMillis() {
-    return peers
-        .getPeers(self.cluster())
-        .mapToLong(this::getGrantAgeMillis)
-        .filter(ageMillis -> ageMillis != UNKNOWN_AGE)
-        .reduce(getRemoteHeartbeatAge().grantAgeMillis(), Math::min);
-  }
-
-  private long getGrantAgeMillis(Peer peer) {
-    PeerMessage.RemoteHeartbeatAge reported = peer.getReportedHeartbeatAge();
-    return peer.findRecentHeartbeat() != null
-            && reported.roleVersion() == metadata.getRoles().version()
-        ? reported.grantAgeMillis()
-        : UNKNOWN_AGE;
+  /** See {@link LossEvidence#heartbeatAgesMillis}. */
+  public Map<Integer, Long> getHeartbeatAgesMillis() {
+    heartbeatMillisByServerId.keySet().removeIf(serverId -> peers.findPeer(serverId) == null);
+    var ages = new TreeMap<>(heartbeatMillisByServerId);
+    ages.replaceAll((_, millis) -> waitClock.getMillis() - millis);
+    return ages;
   }
 
   /** Returns the highest value that a majority of each grantor list of this cluster has reached. */

@@ -56,7 +56,7 @@ public final class Peer {
   private long roundTripNanos;
   private long stallCount;
   private long grantNanos = Long.MIN_VALUE;
-  private PeerMessage.RemoteHeartbeatAge heartbeatAge = new PeerMessage.RemoteHeartbeatAge(0, 0, 0);
+  private PeerMessage.RemoteHeartbeatAge heartbeatAge = new PeerMessage.RemoteHeartbeatAge(0, 0);
 
   /** On {@link #waitClock}, like {@link #heardAtMillis}. */
   private long ageReportedAtMillis;

@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.ServerInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,8 @@ final class ClusterEvaluation {
   private final SortedMap<Integer, WriteObstacle> obstacles = new TreeMap<>();
   private final Set<Integer> downServerIds = new HashSet<>();
   private final Set<Integer> untrustedServerIds = new HashSet<>();
+  private final Set<Integer> waitingPartitions = new TreeSet<>();
+  private final Set<Integer> awaitedServerIds = new TreeSet<>();
   private final List<Problem> problems = new ArrayList<>();
   private final List<Integer> leaderlessPartitions;
 
@@ -50,6 +55,7 @@ final class ClusterEvaluation {
             .boxed()
             .toList();
     addQuorumProblem();
+    addVoterProblems();
   }
 
   private void addUnresponsiveServer(ServerInfo server) {
@@ -99,6 +105,8 @@ final class ClusterEvaluation {
       }
     }
     problems.addAll(report.problems());
+    waitingPartitions.addAll(report.conditions().awaitedServerIds().keySet());
+    report.conditions().awaitedServerIds().values().forEach(awaitedServerIds::addAll);
     if (report.problems().stream()
         .anyMatch(problem -> problem.kind() == Problem.Kind.UNTRUSTED_DISK)) {
       untrustedServerIds.add(server.id());
@@ -138,20 +146,75 @@ final class ClusterEvaluation {
 
   /** A partition that has a majority and no leader is in an election, which needs no operator. */
   private void addQuorumProblem() {
-    List<Integer> affected =
-        leaderlessPartitions.stream()
-            .filter(partition -> !hasMajority(partition, id -> mayVote(id, partition)))
-            .toList();
-    if (!affected.isEmpty()) {
-      addProblem(
-          Problem.Kind.NO_QUORUM,
-          null,
-          "too many replicas are down, replaced by a recovery, or have an untrusted disk in "
-              + describePartitions(affected)
-              + "; start their servers on their own disks, or if those are lost, run 'baton recover --cluster "
-              + name
-              + "'");
+    var affected = new TreeSet<>(waitingPartitions);
+    var missingServerIds = new TreeSet<>(awaitedServerIds);
+    for (int partition : leaderlessPartitions) {
+      if (!hasMajority(partition, id -> mayVote(id, partition))) {
+        affected.add(partition);
+        observation.topology().getReplicas(name, partition).stream()
+            .filter(id -> !mayVote(id, partition))
+            .forEach(missingServerIds::add);
+      }
     }
+    if (affected.isEmpty()) {
+      return;
+    }
+    boolean isOwner = observation.roles().getOwner().equals(name);
+    addProblem(
+        Problem.Kind.NO_QUORUM,
+        null,
+        "%s in %s%s; start servers=%s on their own disks, or if those are lost, run 'baton recover --cluster %s --accept-data-loss'%s"
+            .formatted(
+                waitingPartitions.isEmpty()
+                    ? "too many replicas are down, replaced by a recovery, or have an untrusted disk"
+                    : "a copied or damaged log may lack acknowledged writes",
+                describePartitions(List.copyOf(affected)),
+                isOwner ? "" : ", which receive no record",
+                missingServerIds.stream().map(this::getServerName).toList(),
+                name,
+                isOwner && !downServerIds.isEmpty()
+                    ? ", with --powered-off if it asks for that and they are off"
+                    : ""));
+  }
+
+  private String getServerName(int serverId) {
+    ServerInfo server = observation.topology().findServer(serverId);
+    return server == null ? "serverId=" + serverId : server.name();
+  }
+
+  /** A cluster of one server or of one zone has these properties by its configuration. */
+  private void addVoterProblems() {
+    Map<Integer, String> zonesByServerId =
+        observation.topology().getServers(name).stream()
+            .collect(Collectors.toMap(ServerInfo::id, ServerInfo::zone));
+    boolean hasZones = Set.copyOf(zonesByServerId.values()).size() > 1;
+    var singleVoterPartitions = new ArrayList<Integer>();
+    var partitionsByZone = new TreeMap<String, List<Integer>>();
+    partitions.forEach((partition, status) -> {
+      List<String> zones = status.voterIds().stream().map(zonesByServerId::get).toList();
+      if (zones.size() == 1 && zonesByServerId.size() > 1) {
+        singleVoterPartitions.add(partition);
+      } else if (hasZones) {
+        zones.stream()
+            .filter(zone -> zone != null && 2 * Collections.frequency(zones, zone) > zones.size())
+            .findAny()
+            .ifPresent(zone ->
+                partitionsByZone.computeIfAbsent(zone, _ -> new ArrayList<>()).add(partition));
+      }
+    });
+    if (!singleVoterPartitions.isEmpty()) {
+      addProblem(
+          Problem.Kind.SINGLE_VOTER,
+          null,
+          describePartitions(singleVoterPartitions)
+              + " have one voter, so they survive the loss of no disk; start or add servers, and wait until their replicas are rebuilt");
+    }
+    partitionsByZone.forEach((zone, affected) ->
+        addProblem(
+            Problem.Kind.ZONE_MAJORITY,
+            null,
+            "%s have most voters in zone=%s, so its loss would stop them; start or add servers in three zones, and the replicas move there"
+                .formatted(describePartitions(affected), zone)));
   }
 
   private boolean mayVote(int serverId, int partition) {
@@ -182,6 +245,10 @@ final class ClusterEvaluation {
   PairStatus.ClusterStatus getStatus() {
     return new PairStatus.ClusterStatus(
         observation.roles().getRole(name), servers, getPartitions());
+  }
+
+  PairStatus.@Nullable PartitionStatus findPartition(int partition) {
+    return partitions.get(partition);
   }
 
   List<PairStatus.PartitionStatus> getPartitions() {

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,12 +42,13 @@ public final class PairEvaluation {
     peer = peerName == null ? null : new ClusterEvaluation(peerName, observation);
     clusters = peer == null ? List.of(owner) : List.of(owner, peer);
     roleStore = new RoleStoreEvaluation(observation);
-    problems =
-        Stream.concat(
-                clusters.stream().flatMap(cluster -> cluster.getProblems().stream()),
-                roleStore.findProblems(clusters.getLast().getName()).stream())
-            .distinct()
-            .toList();
+    var found = new ArrayList<Problem>();
+    clusters.forEach(cluster -> found.addAll(cluster.getProblems()));
+    found.addAll(roleStore.findProblems(clusters.getLast().getName()));
+    if (peer != null) {
+      found.addAll(new StandbyEvaluation(observation, owner, peer).findProblems());
+    }
+    problems = ProblemMerger.mergeProblems(found.stream());
   }
 
   public static PairStatus evaluateStatus(PairObservation observation) {

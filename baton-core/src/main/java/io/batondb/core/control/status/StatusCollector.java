@@ -18,8 +18,11 @@ public final class StatusCollector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ControlContext context;
-  private final PeerPoll<PeerMessage.Report, PairStatus> poll;
-  private final PeerPoll<PeerMessage.Report, PairStatus> clusterPoll;
+  private final PeerPoll<PeerMessage.Report, Round> poll;
+  private final PeerPoll<PeerMessage.Report, Round> clusterPoll;
+
+  /** The reports of one poll, and their evaluation. */
+  public record Round(PairObservation observation, PairStatus status) {}
 
   /** {@code createReport} returns this server's report for a request id. */
   public StatusCollector(ControlContext context, LongFunction<PeerMessage.Report> createReport) {
@@ -28,27 +31,33 @@ public final class StatusCollector {
     clusterPoll = createPoll(server -> server.cluster().equals(context.getCluster()), createReport);
   }
 
-  private PeerPoll<PeerMessage.Report, PairStatus> createPoll(
+  private PeerPoll<PeerMessage.Report, Round> createPoll(
       Predicate<ServerInfo> isPolled, LongFunction<PeerMessage.Report> createReport) {
     return new PeerPoll<>(
         context,
         isPolled,
         PeerMessage.ReportRequest::new,
         createReport,
-        reports ->
-            PairEvaluation.evaluateStatus(
-                PairObservation.fromMetadata(
-                    context.metadata(), context.getTimeMillis(), reports)));
+        reports -> {
+          PairObservation observation =
+              PairObservation.fromMetadata(context.metadata(), context.getTimeMillis(), reports);
+          return new Round(observation, PairEvaluation.evaluateStatus(observation));
+        });
+  }
+
+  /** Like {@link #collectStatus}, with the reports. */
+  public void collectRound(Consumer<Round> onRound) {
+    poll.collectResult(onRound);
   }
 
   /** Passes a status that was gathered after this call to {@code onStatus}. */
   public void collectStatus(Consumer<PairStatus> onStatus) {
-    poll.collectResult(onStatus);
+    poll.collectResult(round -> onStatus.accept(round.status()));
   }
 
   /** Like {@link #collectStatus}, but without the reports of the other cluster. */
   public void collectClusterStatus(Consumer<PairStatus> onStatus) {
-    clusterPoll.collectResult(onStatus);
+    clusterPoll.collectResult(round -> onStatus.accept(round.status()));
   }
 
   /**

@@ -4,9 +4,9 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.ServerActivity;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.status.StatusCollector;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.FailoverPolicy;
-import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import java.util.List;
@@ -19,13 +19,12 @@ import org.jspecify.annotations.Nullable;
  * loss bound. Nothing is lost yet, and a failover that the policy no longer allows rolls back.
  */
 final class AutomaticTakeover {
-  /** An election delays the proof of the bound. A restart of a leader loses it for good. */
+  /** An election delays the proof of the bound. A restart of all replicas loses it for good. */
   private static final long PROOF_TIMEOUT_MILLIS = 15_000;
 
   private final ControlContext context;
   private final Controller controller;
   private final ServerActivity activity;
-  private final LossBound lossBound;
   private boolean reading;
   private long decidedRolesVersion;
   private long firstDecisionMillis;
@@ -35,7 +34,6 @@ final class AutomaticTakeover {
     this.context = context;
     this.controller = controller;
     activity = controller.getOwnerActivity();
-    lossBound = new LossBound(context, activity);
   }
 
   /** Runs on every tick, with the record {@code roles} that makes this cluster StandbyToActive. */
@@ -47,11 +45,11 @@ final class AutomaticTakeover {
     if (policy == null) {
       readDocuments(roles);
     } else {
-      controller.withStatus(
+      controller.withRound(
           roles,
-          status -> {
+          round -> {
             policyDocument = null;
-            decideOutcome(roles, policy, status);
+            decideOutcome(roles, policy, round);
           });
     }
   }
@@ -84,7 +82,8 @@ final class AutomaticTakeover {
             });
   }
 
-  private void decideOutcome(RoleRecord roles, RoleStore.Document document, PairStatus status) {
+  private void decideOutcome(
+      RoleRecord roles, RoleStore.Document document, StatusCollector.Round round) {
     FailoverPolicy policy =
         document.version() == 0
             ? FailoverPolicy.MANUAL
@@ -93,7 +92,7 @@ final class AutomaticTakeover {
       decidedRolesVersion = roles.version();
       firstDecisionMillis = context.waitClock().getMillis();
     }
-    OptionalLong lossMillis = lossBound.findMaxLossMillis(status);
+    OptionalLong lossMillis = new LossBound(context, activity, round).findMaxLossMillis();
     if (!policy.automatic()) {
       controller.abort(roles, "automatic failover has been turned off");
     } else if (lossMillis.isEmpty()) {

@@ -4,6 +4,7 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.ServerActivity;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.status.StatusCollector;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.SwitchoverMessage;
@@ -35,7 +36,7 @@ public final class Controller {
   private static final long MAX_TIMER_DELAY_MILLIS = 100;
 
   private final ControlContext context;
-  private final Consumer<Consumer<PairStatus>> collectStatus;
+  private final Consumer<Consumer<StatusCollector.Round>> collectRound;
   private final DrainTracker drainTracker;
   private final PauseTimer pauseTimer;
   private final MarkerProbe markerProbe;
@@ -62,16 +63,16 @@ public final class Controller {
   }
 
   /**
-   * See {@link StatusCollector#collectStatus} for {@code collectStatus}, and {@link MarkerProbe}
-   * for {@code sendMarkers}.
+   * See {@link StatusCollector#collectRound} for {@code collectRound}, and {@link MarkerProbe} for
+   * {@code sendMarkers}.
    */
   public Controller(
       ControlContext context,
-      Consumer<Consumer<PairStatus>> collectStatus,
+      Consumer<Consumer<StatusCollector.Round>> collectRound,
       Consumer<Consumer<SwitchoverMessage.MarkerTime>> sendMarkers,
       DrainTracker drainTracker) {
     this.context = context;
-    this.collectStatus = collectStatus;
+    this.collectRound = collectRound;
     this.drainTracker = drainTracker;
     pauseTimer = new PauseTimer(context);
     markerProbe = new MarkerProbe(context, sendMarkers);
@@ -199,14 +200,19 @@ public final class Controller {
    * from {@code roles}.
    */
   void withStatus(RoleRecord roles, Consumer<PairStatus> onStatus) {
+    withRound(roles, round -> onStatus.accept(round.status()));
+  }
+
+  /** Like {@link #withStatus}, with the reports. */
+  void withRound(RoleRecord roles, Consumer<StatusCollector.Round> onRound) {
     if (collecting) {
       return;
     }
     collecting = true;
-    collectStatus.accept(status -> {
+    collectRound.accept(round -> {
       collecting = false;
       if (roles.equals(context.metadata().getRoles())) {
-        onStatus.accept(status);
+        onRound.accept(round);
       }
     });
   }

@@ -400,7 +400,7 @@ public final class StreamWitness {
           "%s has restarted without cluster=%s, and continues once the role store has a new epoch"
               .formatted(subject, otherCluster);
       case FETCHING ->
-          "%s may have lost committed records, as after a restore from a backup: its log ends at position=%d, and position=%d was committed. It fetches what cluster=%s has, and then continues. If that cluster is gone, run 'baton recover fork --keep %s'"
+          "%s may have lost committed records, as after a restore from a backup: its log ends at position=%d, and position=%d was committed. It fetches what cluster=%s has, and then continues. If that cluster is gone, run 'baton recover fork --keep %s --accept-data-loss'"
               .formatted(
                   subject,
                   tail.getPosition(),

@@ -349,6 +349,11 @@ public final class Replica implements PendingCheckpoint.Source {
     return damageRepair;
   }
 
+  /** See {@link RemoteLeader#findCaughtUpTimeMillis}. */
+  public @Nullable Long findCaughtUpTimeMillis() {
+    return remoteLeader.findCaughtUpTimeMillis(log.getHead().position());
+  }
+
   public RestartCheck getRestartCheck() {
     return restartCheck;
   }

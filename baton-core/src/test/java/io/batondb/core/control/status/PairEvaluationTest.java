@@ -5,9 +5,11 @@ import static io.batondb.protocol.cluster.Readiness.Verdict.BLOCKED;
 import static io.batondb.protocol.cluster.Readiness.Verdict.READY;
 import static io.batondb.protocol.cluster.Readiness.Verdict.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.LossEvidence;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.RoleStoreContact;
 import io.batondb.core.message.ServerConditions;
@@ -32,6 +34,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,8 @@ final class PairEvaluationTest {
   private final Set<Integer> followerIds = new HashSet<>();
   private final Set<String> deadMembers = new HashSet<>();
   private final Map<Integer, WriteObstacle> obstaclesByServer = new HashMap<>();
+  private final Map<Integer, List<Problem>> reportedProblems = new HashMap<>();
+  private UnaryOperator<List<Integer>> selectVoters = replicas -> replicas;
   private boolean hasLease = true;
   private boolean hasNearMembers = true;
   private long ownerHeartbeatAgeMillis;
@@ -84,7 +89,15 @@ final class PairEvaluationTest {
       if (replicas.getFirst() == server.id() && !followerIds.contains(server.id())) {
         partitions.add(
             Json.MAPPER.convertValue(
-                Map.of("partition", partition, "epoch", 1, "lagMillis", 0),
+                Map.of(
+                    "partition",
+                    partition,
+                    "epoch",
+                    1,
+                    "lagMillis",
+                    0,
+                    "voterIds",
+                    selectVoters.apply(replicas)),
                 PairStatus.PartitionStatus.class));
         obstacles.compute(partition, (_, _) -> obstaclesByServer.get(server.id()));
       }
@@ -114,15 +127,17 @@ final class PairEvaluationTest {
             null),
         partitions,
         List.of(),
-        List.of(),
+        reportedProblems.getOrDefault(server.id(), List.of()),
         new ServerConditions(
             obstacles,
             obstacles.containsValue(WriteObstacle.DISK_FULL),
             List.of(),
+            new TreeMap<>(),
             List.copyOf(unresponsiveIds),
             members,
-            ownerHeartbeatAgeMillis),
-        new PeerMessage.RemoteHeartbeatAge(1, remoteHeartbeatAgeMillis, remoteHeartbeatAgeMillis));
+            ownerHeartbeatAgeMillis,
+            new LossEvidence(0, Map.of(), Map.of(), Map.of(), 0)),
+        new PeerMessage.RemoteHeartbeatAge(1, remoteHeartbeatAgeMillis));
   }
 
   private PairStatus evaluateStatus(Predicate<Integer> responds) {
@@ -165,6 +180,41 @@ final class PairEvaluationTest {
   }
 
   @Test
+  void partitionsWithOneCauseAreOneProblem() {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      String message = partition == 0 ? "fetches" : "waits at position=" + partition * 100;
+      reportedProblems
+          .computeIfAbsent(1 + partition % 3, _ -> new ArrayList<>())
+          .add(new Problem(Problem.Kind.STREAM_ROLLBACK, "east", null, partition, message));
+    }
+
+    assertThat(assertVerdicts(BLOCKED, BLOCKED, READY).problems())
+        .extracting(Problem::describe)
+        .containsExactly(
+            "STREAM_ROLLBACK (cluster=east, partition=0): fetches",
+            "STREAM_ROLLBACK (cluster=east): in 7 partitions, such as [1, 2, 3, 4, 5, 6, 7]: waits at position=300");
+  }
+
+  @Test
+  void singleVoterIsAProblemOfItsCluster() {
+    selectVoters = replicas -> replicas.getFirst() == 1 ? List.of(1) : replicas;
+
+    assertThat(assertVerdicts(READY, READY, READY).problems())
+        .extracting(Problem::kind, Problem::cluster)
+        .containsExactly(tuple(Problem.Kind.SINGLE_VOTER, "east"));
+  }
+
+  @Test
+  void majorityInOneZoneIsAProblem() {
+    selectVoters = replicas -> replicas.getFirst() == 1 ? List.of(1, 1, 2) : replicas;
+
+    assertThat(assertVerdicts(READY, READY, READY).problems())
+        .singleElement()
+        .matches(problem -> problem.kind() == Problem.Kind.ZONE_MAJORITY)
+        .matches(problem -> problem.message().contains("zone=zone-1"));
+  }
+
+  @Test
   void memberOfUnknownSiteMayBeInTheActives() {
     hasNearMembers = false;
     assertVerdicts(READY, READY, READY);
@@ -203,7 +253,7 @@ final class PairEvaluationTest {
     followerIds.add(1);
     List<Problem> problems = assertVerdicts(BLOCKED, BLOCKED, READY).problems();
     assertThat(problems).extracting(Problem::kind).containsExactly(Problem.Kind.NO_QUORUM);
-    assertThat(problems.getFirst().message()).endsWith("'baton recover --cluster east'");
+    assertThat(problems.getFirst().message()).contains("servers=[server-2, server-3]", "'baton recover --cluster east --accept-data-loss'");
   }
 
   @Test
