@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PersistentState {
   /**
-   * What the log may lack. The ordinal plus one is the format version; all have the same fields.
+   * What the log may lack. The format version is the ordinal plus four, or plus one in a state
+   * without a commit index.
    */
   enum Completeness {
     COMPLETE,
@@ -21,6 +22,8 @@ final class PersistentState {
     UNCONFIRMED
   }
 
+  private static final int COMPLETENESS_COUNT = Completeness.values().length;
+
   /**
    * The membership at the base, under key 0, and that of each later MEMBERSHIP entry, under its
    * index.
@@ -29,6 +32,7 @@ final class PersistentState {
 
   private long term;
   private long votedFor;
+  private long commitIndex;
   private Completeness completeness = Completeness.COMPLETE;
   private boolean modified;
 
@@ -39,15 +43,16 @@ final class PersistentState {
   PersistentState(int groupId, byte[] encoded) {
     ByteBuffer input = ByteBuffer.wrap(encoded);
     byte formatVersion = input.get();
-    int maxVersion = Completeness.values().length;
+    int maxVersion = 2 * COMPLETENESS_COUNT;
     if (formatVersion < 1 || formatVersion > maxVersion) {
       throw new IllegalStateException(
           "the Raft state of groupId=%d has formatVersion=%d, expected 1 to %d"
               .formatted(groupId, formatVersion, maxVersion));
     }
-    completeness = Completeness.values()[formatVersion - 1];
+    completeness = Completeness.values()[(formatVersion - 1) % COMPLETENESS_COUNT];
     term = input.getLong();
     votedFor = input.getLong();
+    commitIndex = formatVersion > COMPLETENESS_COUNT ? input.getLong() : 0;
     while (input.hasRemaining()) {
       memberships.put(input.getLong(), Membership.readFrom(input));
     }
@@ -59,14 +64,29 @@ final class PersistentState {
       return null;
     }
     modified = false;
+    return encode();
+  }
+
+  byte[] encode() {
     int membershipBytes =
         memberships.values().stream()
             .mapToInt(membership -> Long.BYTES + membership.encode().length)
             .sum();
-    ByteBuffer output = ByteBuffer.allocate(1 + 2 * Long.BYTES + membershipBytes);
-    output.put((byte) (completeness.ordinal() + 1)).putLong(term).putLong(votedFor);
+    ByteBuffer output = ByteBuffer.allocate(1 + 3 * Long.BYTES + membershipBytes);
+    output.put((byte) (completeness.ordinal() + COMPLETENESS_COUNT + 1));
+    output.putLong(term).putLong(votedFor).putLong(commitIndex);
     memberships.forEach((index, membership) -> output.putLong(index).put(membership.encode()));
     return output.array();
+  }
+
+  /** Returns an index that this member has known as committed, in this run or an earlier one. */
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /** This is no modification, because no message waits for it. */
+  void setCommitIndex(long index) {
+    commitIndex = index;
   }
 
   boolean isModified() {

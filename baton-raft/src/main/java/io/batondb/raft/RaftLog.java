@@ -30,6 +30,11 @@ final class RaftLog {
   private long durableIndex;
   private long commitIndex;
 
+  /**
+   * A write carries the commit index once per heartbeat interval, for {@link #findOverruledIndex}.
+   */
+  private long commitIndexStoredNanos;
+
   /** The last commit index that a leader has announced. The log may not reach it. */
   private long announcedCommitIndex;
 
@@ -57,6 +62,7 @@ final class RaftLog {
     writtenIndex = recovered.lastIndex();
     durableIndex = recovered.lastIndex();
     commitIndex = recovered.base().index();
+    commitIndexStoredNanos = context.getNanos();
   }
 
   PersistentState getState() {
@@ -150,6 +156,7 @@ final class RaftLog {
     terms.discardAfter(index);
     cache.discardAfter(index);
     state.discardMembershipsAfter(index);
+    state.setCommitIndex(Math.min(state.getCommitIndex(), index));
     writtenIndex = Math.min(writtenIndex, index);
     durableIndex = Math.min(durableIndex, index);
     for (UnsyncedWrite pending : pendingWrites) {
@@ -166,8 +173,15 @@ final class RaftLog {
 
   private void submitWrite(@Nullable LogPoint base, @Nullable Runnable onDurable) {
     List<LogEntry> entries = cache.getEntries(writtenIndex + 1, getLastIndex(), Long.MAX_VALUE);
-    byte[] encodedState = state.takeModification();
-    int stateCount = encodedState == null ? 0 : 1;
+    boolean commitIndexDue =
+        commitIndex > state.getCommitIndex() && context.isHeartbeatDue(commitIndexStoredNanos);
+    if (commitIndexDue) {
+      commitIndexStoredNanos = context.getNanos();
+      state.setCommitIndex(commitIndex);
+    }
+    int stateCount = state.isModified() ? 1 : 0;
+    byte[] encodedState =
+        commitIndexDue && stateCount == 0 ? state.encode() : state.takeModification();
     writtenIndex = getLastIndex();
     pendingStateCount += stateCount;
     pendingWrites.add(new UnsyncedWrite(writtenIndex));
@@ -201,6 +215,28 @@ final class RaftLog {
         || request.entries().stream()
             .anyMatch(entry ->
                 entry.index() <= getLastIndex() && !terms.contains(entry.index(), entry.term()));
+  }
+
+  long getKnownCommitIndex() {
+    return Math.max(commitIndex, state.getCommitIndex());
+  }
+
+  /**
+   * Returns the index from which {@code request} would replace entries that were committed in its
+   * own era, or 0. Only a quorum with an undetected old disk can have elected its sender.
+   */
+  long findOverruledIndex(RaftMessage.AppendRequest request) {
+    LogPoint previous = request.previous();
+    long lastIndex = Math.min(getKnownCommitIndex(), getLastIndex());
+    if (previous.index() >= lastIndex || !terms.contains(previous.index(), previous.term())) {
+      return 0;
+    }
+    return request.entries().stream()
+        .filter(entry -> entry.index() <= lastIndex && !terms.contains(entry.index(), entry.term()))
+        .filter(entry -> !Eras.isInLaterEra(request.term(), terms.getPoint(entry.index()).term()))
+        .mapToLong(LogEntry::index)
+        .findFirst()
+        .orElse(0);
   }
 
   void compact(long index) {

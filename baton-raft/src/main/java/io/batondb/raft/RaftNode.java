@@ -342,6 +342,19 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Returns the index from which a leader lacks entries that this node knows as committed, or 0.
+   * The node has then left its group, and keeps its log.
+   */
+  public long getOverruledIndex() {
+    return roles.getOverruledIndex();
+  }
+
+  /** Like {@link #getCommitIndex}, with what earlier runs have stored. */
+  public long getKnownCommitIndex() {
+    return log.getKnownCommitIndex();
+  }
+
   /** Returns whether {@code point} is above the base, and not in the log. */
   public boolean isMissing(LogPoint point) {
     return log.isMissing(point);

@@ -55,6 +55,7 @@ final class RoleMachine {
   private boolean withdrewInTerm;
   private long announcedCompactableIndex;
   private long termStartNanos;
+  private long overruledIndex;
 
   /** The term for which this node has last nominated another one. */
   private long nominationTerm;
@@ -110,6 +111,7 @@ final class RoleMachine {
   void enterIncarnation(long incarnation) {
     adoptTerm(Incarnations.getFirstTerm(incarnation));
     left = false;
+    overruledIndex = 0;
     uncertainty = null;
     state.setCompleteness(Completeness.COMPLETE);
   }
@@ -135,6 +137,10 @@ final class RoleMachine {
   boolean markDiverged(long term) {
     diverged |= leader == null && Eras.isInLaterEra(state.getTerm(), term);
     return diverged;
+  }
+
+  long getOverruledIndex() {
+    return overruledIndex;
   }
 
   boolean isDiverged() {
@@ -316,6 +322,11 @@ final class RoleMachine {
             && state.getVotedFor() != leaderId
             && log.isContradictedBy(request);
     if (diverged) {
+      return;
+    }
+    overruledIndex = log.findOverruledIndex(request);
+    if (overruledIndex > 0) {
+      leaveGroup();
       return;
     }
     if (follower == null) {

@@ -11,9 +11,11 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.RaftMessage;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Records the evidence with which replicas continue after a restart although a voter is missing: a
@@ -107,6 +109,14 @@ final class RestartGuard {
         key.excludedMemberId(),
         observations.isEmpty() ? 0 : observations.getLast().startCount(),
         observations.isEmpty() ? 0 : observations.getLast().durableSequence());
+  }
+
+  /** See {@link Replica#findUnreportedRange}. */
+  List<LossReport.Range> listUnreportedRanges() {
+    return shard.getReplicas().stream()
+        .map(Replica::findUnreportedRange)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Admits no further message, and runs {@code onDurable} once the log has recorded that. */

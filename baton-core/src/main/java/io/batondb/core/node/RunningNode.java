@@ -25,6 +25,7 @@ import io.batondb.core.control.transition.AutomaticFailover;
 import io.batondb.core.control.transition.Controller;
 import io.batondb.core.control.transition.DrainTracker;
 import io.batondb.core.control.transition.LossReporter;
+import io.batondb.core.control.transition.OverruledLogReporter;
 import io.batondb.core.control.transition.RestartEpoch;
 import io.batondb.core.control.transition.SuspensionReporter;
 import io.batondb.core.control.transition.TransitionRequests;
@@ -91,6 +92,7 @@ final class RunningNode {
   private final Controller controller;
   private final LossReporter lossReporter;
   private final SuspensionReporter suspensionReporter;
+  private final OverruledLogReporter overruledLogReporter;
   private final RestartEpoch restartEpoch;
   private final Balancer balancer;
   private final QuarantineCleaner quarantineCleaner;
@@ -180,6 +182,7 @@ final class RunningNode {
             context,
             statusCollector,
             () -> leadsPartitionIn(SuspensionStatus.State.AWAITING_REPORT));
+    overruledLogReporter = new OverruledLogReporter(context, restartGuard::listUnreportedRanges);
     restartEpoch =
         new RestartEpoch(context, () -> leadsPartitionIn(SuspensionStatus.State.AWAITING_EPOCH));
     problemSources.add(suspensionReporter);
@@ -241,6 +244,7 @@ final class RunningNode {
     lossReporter.advance();
     recovery.advance();
     suspensionReporter.advance();
+    overruledLogReporter.advance();
     restartEpoch.advance();
     shard.runMaintenance();
     restartGuard.updateExclusions();

@@ -1,9 +1,9 @@
 package io.batondb.protocol.cluster;
 
-import java.util.stream.Stream;
 import io.batondb.protocol.Unmodifiable;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,13 @@ public record Problem(
       @Nullable String server,
       @Nullable Integer partition,
       String message) {
-    this(kind, cluster, server, partition, message, partition == null ? List.of() : List.of(partition));
+    this(
+        kind,
+        cluster,
+        server,
+        partition,
+        message,
+        partition == null ? List.of() : List.of(partition));
   }
 
   /** An action that a problem can block. */

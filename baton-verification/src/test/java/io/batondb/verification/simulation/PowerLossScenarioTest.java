@@ -6,15 +6,21 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.loss.MarkedRow;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A majority of intact disks resumes by itself, and any other waits. */
 class PowerLossScenarioTest {
@@ -68,6 +74,43 @@ class PowerLossScenarioTest {
     east.forEach(SimulatedServer::start);
 
     finishWithoutLoss(simulation);
+  }
+
+  @ParameterizedTest(name = "seed={0}, switchesOver={1}")
+  @CsvSource({"1,false", "2,false", "3,true"})
+  void serverThatReturnsWithMoreThanABlockImageReportsAndExportsIt(
+      long seed, boolean switchesOver) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    List<SimulatedServer> east = pair.getServers(EAST);
+    simulation.expectFork();
+    long imageNanos = simulation.getDeployment().getEvents().getNanoTime();
+    List<Write> lost = restoreBlockImage(simulation, Duration.ZERO);
+    pair.recordRestoredMajority(
+        new SimulatedPair.Restore(
+            EAST, imageNanos, simulation.getDeployment().getEvents().getNanoTime()));
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+    east.subList(1, 3).forEach(SimulatedServer::start);
+    List<Write> kept = writeHop(simulation, 2);
+    if (switchesOver) {
+      simulation.runFor(Duration.ofSeconds(3));
+      Scenario.completeSwitchover(simulation);
+    }
+
+    east.getFirst().start();
+
+    simulation.runUntil("the loss was reported", () -> !pair.getLossReports().isEmpty());
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    simulation.runUntil("the server had rejoined", east.getFirst()::isReady);
+    assertThat(pair.getLossReports()).hasSize(1);
+    assertThat(lost).allMatch(write -> isLost(simulation, write));
+    assertThat(kept).noneMatch(write -> isLost(simulation, write));
+    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, true)))
+        .hasSameSizeAs(lost)
+        .allMatch(row -> row.state() == MarkedRow.State.MISSING);
+    assertThat(Convergence.exportValues(pair, pair.getRoles().getOwner()))
+        .containsAllEntriesOf(ForkScenarioTest.indexValues(lost))
+        .containsAllEntriesOf(ForkScenarioTest.indexValues(kept));
   }
 
   @SeededTest

@@ -62,7 +62,8 @@ final class ProblemMerger {
         first.cluster(),
         getCause(first).server(),
         null,
-        scope + ": " + first.message(), partitions);
+        scope + ": " + first.message(),
+        partitions);
   }
 
   private static <T extends Comparable<T>> List<T> listValues(

@@ -19,13 +19,13 @@ import java.util.stream.IntStream;
 final class PartitionLoss {
   private PartitionLoss() {}
 
-  /** Makes one attempt to report that this cluster has lost what followed {@code ranges}. */
+  /** Makes one attempt to report that the Active has lost what followed {@code ranges}. */
   static void commitReport(
       ControlContext context,
       List<LossReport.Range> ranges,
       Consumer<RoleStore.Outcome> onOutcome) {
     RoleRecord next = RoleTransitions.beginEpochAfterLoss(context.metadata().getRoles());
-    LossReport report = createReport(context, next.epoch(), context.getCluster(), ranges);
+    LossReport report = createReport(context, next.epoch(), next.getOwner(), ranges);
     context.commitAndPublish(
         List.of(
             Documents.put(Documents.ROLES, next.version() - 1, next),

@@ -9,6 +9,7 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.LogEndScan;
+import io.batondb.core.partition.loss.OverruledLog;
 import io.batondb.core.partition.loss.ReplacedLogExport;
 import io.batondb.core.partition.snapshot.SnapshotFetcher;
 import io.batondb.producer.Router;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Carries out the operator's recovery of a partition on one replica. A replica of an earlier
  * incarnation stops at once, and then founds the new group if it is the seed. Any other one keeps
  * its data until that group has had a leader, and its lost rows are exported. See
- * journal/last-resorts.md.
+ * journal/last-resorts.md. An {@link OverruledLog} ends in the same way.
  */
 final class GroupIncarnation {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupIncarnation.class);
@@ -39,6 +40,7 @@ final class GroupIncarnation {
   private final ReplicaHost host;
   private final LogEndScan logEndScan;
   private @Nullable ReplacedLogExport export;
+  private @Nullable OverruledLog overruledLog;
   private long exportedEpoch;
   private boolean checkpointing;
 
@@ -64,6 +66,9 @@ final class GroupIncarnation {
   /** Runs before the replica sends anything under a new role record, and on every tick. */
   void reconcile() {
     long version = context.getView().recoveries().version();
+    if (version == settledVersion && raft.getOverruledIndex() > 0 && !members.isRemoved()) {
+      retireOverruledLog();
+    }
     if (version == settledVersion) {
       return;
     }
@@ -95,6 +100,26 @@ final class GroupIncarnation {
       closeExport();
       foundGroup(recovery);
     }
+  }
+
+  private void retireOverruledLog() {
+    if (overruledLog == null) {
+      LOGGER.error(
+          "partition={}: the leader lacks the committed entries from index={}, so another voter's disk was an old image",
+          log.getPartition(),
+          raft.getOverruledIndex());
+      overruledLog = new OverruledLog(context, raft, log);
+    }
+    if (overruledLog.advance(this::advanceExport)) {
+      members.retire();
+    }
+  }
+
+  /** See {@link OverruledLog#findUnreportedRange}. */
+  LossReport.@Nullable Range findUnreportedRange() {
+    return overruledLog == null || raft.getOverruledIndex() == 0
+        ? null
+        : overruledLog.findUnreportedRange();
   }
 
   /** Returns whether no report needs a further row of this replica. */

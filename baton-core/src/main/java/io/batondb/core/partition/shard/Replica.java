@@ -16,6 +16,7 @@ import io.batondb.core.partition.read.ReadPath;
 import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.core.partition.snapshot.SnapshotFetcher;
 import io.batondb.core.partition.snapshot.SnapshotSender;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.SuspensionStatus;
@@ -352,6 +353,11 @@ public final class Replica implements PendingCheckpoint.Source {
   /** See {@link RemoteLeader#findCaughtUpTimeMillis}. */
   public @Nullable Long findCaughtUpTimeMillis() {
     return remoteLeader.findCaughtUpTimeMillis(log.getHead().position());
+  }
+
+  /** See {@link GroupIncarnation#findUnreportedRange}. */
+  public LossReport.@Nullable Range findUnreportedRange() {
+    return incarnation.findUnreportedRange();
   }
 
   public RestartCheck getRestartCheck() {

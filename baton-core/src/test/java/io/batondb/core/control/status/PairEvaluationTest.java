@@ -253,7 +253,9 @@ final class PairEvaluationTest {
     followerIds.add(1);
     List<Problem> problems = assertVerdicts(BLOCKED, BLOCKED, READY).problems();
     assertThat(problems).extracting(Problem::kind).containsExactly(Problem.Kind.NO_QUORUM);
-    assertThat(problems.getFirst().message()).contains("servers=[server-2, server-3]", "'baton recover --cluster east --accept-data-loss'");
+    assertThat(problems.getFirst().message())
+        .contains(
+            "servers=[server-2, server-3]", "'baton recover --cluster east --accept-data-loss'");
   }
 
   @Test

@@ -126,7 +126,7 @@ public final class GroupLog {
 
   /** Returns whether the durable Raft state says that the member may have lost a write. */
   boolean isUncertain() {
-    return state != null && state.length > 0 && state[0] == 2;
+    return state != null && state.length > 0 && state[0] % 3 == 2;
   }
 
   private LogEntry getEntry(long index) {
