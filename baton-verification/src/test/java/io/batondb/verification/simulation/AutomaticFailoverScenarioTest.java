@@ -177,7 +177,9 @@ class AutomaticFailoverScenarioTest {
     simulation.runFor(OBSERVATION_TIME);
 
     assertThat(pair.getRoles().version()).isEqualTo(1);
-    assertThat(listProblemKinds(simulation)).containsOnlyOnce(NO_QUORUM, AUTOMATIC_FAILOVER_BLOCKED).doesNotContain(STANDBY_NOT_RECEIVING);
+    assertThat(listProblemKinds(simulation))
+        .containsOnlyOnce(NO_QUORUM, AUTOMATIC_FAILOVER_BLOCKED)
+        .doesNotContain(STANDBY_NOT_RECEIVING);
     lag.cancel();
     pair.getServers(EAST).forEach(SimulatedServer::start);
     simulation.runFor(Duration.ofSeconds(15));
