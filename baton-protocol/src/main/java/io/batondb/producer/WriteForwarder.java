@@ -5,6 +5,7 @@ import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * A gateway's path for the writes of its clients. A write keeps its producer and sequence, so the
@@ -23,26 +24,24 @@ public final class WriteForwarder {
     boolean isConnected();
   }
 
-  private final Router router;
+  private final Function<Integer, ForwardingQueue> createQueue;
+  private final Function<ServerConnection, RemoteLease> createLease;
   private final Map<Integer, ForwardingQueue> queues = new HashMap<>();
   private final Map<ServerConnection, RemoteLease> leases = new HashMap<>();
 
   public WriteForwarder(Router router) {
-    this.router = router;
+    createQueue = partition -> new ForwardingQueue(router, partition, this::getLease);
+    createLease = connection -> new RemoteLease(connection, router.getScheduler());
     router.addViewListener(
         view -> leases.keySet().removeIf(connection -> !connection.isEstablished()));
   }
 
   /** The router must have a view, with the partition of {@code request}. */
   public void forwardWrite(WriteRequest request, Receiver receiver) {
-    queues
-        .computeIfAbsent(
-            request.partition(),
-            partition -> new ForwardingQueue(router, partition, this::getLease))
-        .addWrite(request, receiver);
+    queues.computeIfAbsent(request.partition(), createQueue).addWrite(request, receiver);
   }
 
   private RemoteLease getLease(ServerConnection connection) {
-    return leases.computeIfAbsent(connection, key -> new RemoteLease(key, router.getScheduler()));
+    return leases.computeIfAbsent(connection, createLease);
   }
 }

@@ -18,13 +18,33 @@ public record HashSlice(int index, int count, int partitionCount) {
   /** With this many, a scan exceeds its slice by an eighth on average. */
   private static final int PROBES_PER_SLICE = 16;
 
+  private static final int MAX_SUFFIX_LENGTH = 10;
+
   /** Returns {@code baseId}, or the first id in this slice that extends it by a number. */
   String findParcelId(String baseId) {
-    String parcelId = baseId;
-    for (int suffix = 0; !containsParcel(parcelId); suffix++) {
-      parcelId = baseId + suffix;
+    if (containsParcel(baseId)) {
+      return baseId;
     }
-    return parcelId;
+    // This runs for every row, and tries as many suffixes as there are slices, so it reuses one
+    // key.
+    ByteBuffer key =
+        ByteBuffer.allocate(Short.BYTES + baseId.length() + MAX_SUFFIX_LENGTH)
+            .put(encodePrefix(baseId));
+    for (int suffix = 0; ; suffix++) {
+      int length = baseId.length() + 1;
+      for (int rest = suffix / 10; rest > 0; rest /= 10) {
+        length++;
+      }
+      key.putShort(0, (short) length);
+      for (int position = length - 1, rest = suffix;
+          position >= baseId.length();
+          position--, rest /= 10) {
+        key.put(Short.BYTES + position, (byte) ('0' + rest % 10));
+      }
+      if (getSliceIndex(key.array()) == index) {
+        return baseId + suffix;
+      }
+    }
   }
 
   boolean containsParcel(String parcelId) {
