@@ -18,32 +18,27 @@ public record HashSlice(int index, int count, int partitionCount) {
   /** With this many, a scan exceeds its slice by an eighth on average. */
   private static final int PROBES_PER_SLICE = 16;
 
-  private static final int MAX_SUFFIX_LENGTH = 10;
-
-  /** Returns {@code baseId}, or the first id in this slice that extends it by a number. */
+  /**
+   * Returns {@code baseId} if this is the only slice, and otherwise its first extension that is in
+   * this slice. That takes {@code count} attempts on average, of a few nanoseconds each.
+   */
   String findParcelId(String baseId) {
-    if (containsParcel(baseId)) {
+    if (count == 1) {
       return baseId;
     }
-    // This runs for every row, and tries as many suffixes as there are slices, so it reuses one
-    // key.
-    ByteBuffer key =
-        ByteBuffer.allocate(Short.BYTES + baseId.length() + MAX_SUFFIX_LENGTH)
-            .put(encodePrefix(baseId));
-    for (int suffix = 0; ; suffix++) {
-      int length = baseId.length() + 1;
-      for (int rest = suffix / 10; rest > 0; rest /= 10) {
-        length++;
+    String stem = baseId;
+    while (true) {
+      long state = RowKeys.computeHashState(encodePrefix(stem), 0);
+      for (char first = '0'; first <= '9'; first++) {
+        long firstState = RowKeys.extendHashState(state, (byte) first);
+        for (char second = '0'; second <= '9'; second++) {
+          if (getSliceIndex(RowKeys.mixBits(RowKeys.extendHashState(firstState, (byte) second)))
+              == index) {
+            return stem + first + second;
+          }
+        }
       }
-      key.putShort(0, (short) length);
-      for (int position = length - 1, rest = suffix;
-          position >= baseId.length();
-          position--, rest /= 10) {
-        key.put(Short.BYTES + position, (byte) ('0' + rest % 10));
-      }
-      if (getSliceIndex(key.array()) == index) {
-        return baseId + suffix;
-      }
+      stem += 'X';
     }
   }
 
@@ -75,7 +70,11 @@ public record HashSlice(int index, int count, int partitionCount) {
   }
 
   private int getSliceIndex(byte[] key) {
-    return RowKeys.getPartition(key, 0, partitionCount * count) % count;
+    return getSliceIndex(RowKeys.hashPartitionKey(key, 0));
+  }
+
+  private int getSliceIndex(long hash) {
+    return RowKeys.getPartitionOfHash(hash, partitionCount * count) % count;
   }
 
   private static int compareHashes(byte[] first, byte[] second) {

@@ -24,12 +24,22 @@ public final class RowKeys {
    * storage format.
    */
   public static long hashPartitionKey(byte[] data, int offset) {
-    long hash = 0xcbf29ce484222325L;
+    return mixBits(computeHashState(data, offset));
+  }
+
+  /** Returns the hash of the partition key before its finalizer, which is {@link #mixBits}. */
+  public static long computeHashState(byte[] data, int offset) {
+    long state = 0xcbf29ce484222325L;
     int end = offset + getPrefixLength(data, offset);
     for (int index = offset + LENGTH_BYTES; index < end; index++) {
-      hash = (hash ^ (data[index] & 0xff)) * 0x100000001b3L;
+      state = extendHashState(state, data[index]);
     }
-    return mixBits(hash);
+    return state;
+  }
+
+  /** Returns the state of the partition key that has {@code nextByte} appended. */
+  public static long extendHashState(long state, byte nextByte) {
+    return (state ^ (nextByte & 0xff)) * 0x100000001b3L;
   }
 
   /**
@@ -37,7 +47,11 @@ public final class RowKeys {
    * is a hash range.
    */
   public static int getPartition(byte[] data, int offset, int partitionCount) {
-    return (int) (((hashPartitionKey(data, offset) >>> 32) * partitionCount) >>> 32);
+    return getPartitionOfHash(hashPartitionKey(data, offset), partitionCount);
+  }
+
+  public static int getPartitionOfHash(long hash, int partitionCount) {
+    return (int) (((hash >>> 32) * partitionCount) >>> 32);
   }
 
   /** The SplitMix64 finalizer: a bijection in which every input bit affects every output bit. */
