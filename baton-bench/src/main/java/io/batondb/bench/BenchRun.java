@@ -152,7 +152,7 @@ final class BenchRun implements AutoCloseable {
     try {
       if (distribution.workerCount() == 1 || markFinished() == distribution.workerCount()) {
         for (PairSession owner : tableOwners.reversed()) {
-          owner.call(core -> core.dropTable(plan.table()));
+          owner.call(core -> core.dropTable(plan.table(), Duration.ZERO));
         }
       }
     } catch (BatonException exception) {

@@ -208,7 +208,10 @@ public final class BatonClient implements AutoCloseable {
     return dispatcher.call(prepareCall(() -> core.addColumn(table, column)));
   }
 
-  /** Drops {@code table} with all its rows, and returns its last definition. */
+  /**
+   * Drops {@code table}, and returns its last definition. {@code baton table undrop} restores it
+   * for a day.
+   */
   public Table dropTable(String table) {
     return dispatcher.call(prepareCall(() -> core.dropTable(table)));
   }

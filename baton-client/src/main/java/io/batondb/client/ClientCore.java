@@ -3,7 +3,10 @@ package io.batondb.client;
 import io.batondb.producer.Router;
 import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.LossStatus;
@@ -296,8 +299,14 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Table> createTable(String name, TableSchema schema) {
-    return callForTable(
-        name, new AdminRequest.CreateTable(name, schema), router.computeDeadline(timeout));
+    return createTable(name, schema, Caller.UNRESTRICTED);
+  }
+
+  /** For a server, which creates the table in the name of {@code caller}. */
+  public CompletableFuture<Table> createTable(String name, TableSchema schema, Caller caller) {
+    Message request =
+        AdminRequest.attributeToCaller(new AdminRequest.CreateTable(name, schema), caller);
+    return callForTable(name, (AdminRequest) request, router.computeDeadline(timeout));
   }
 
   public CompletableFuture<Table> addColumn(String table, Column column) {
@@ -309,12 +318,48 @@ public final class ClientCore {
 
   /** Returns the table that was dropped. */
   public CompletableFuture<Table> dropTable(String table) {
+    return dropTable(table, Limits.DEFAULT_DROPPED_TABLE_KEEP);
+  }
+
+  /**
+   * Like {@link #dropTable(String)}. The table can be restored for {@code keep}, which may be zero.
+   */
+  public CompletableFuture<Table> dropTable(String table, Duration keep) {
     long deadlineNanos = router.computeDeadline(timeout);
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
             Futures.callAdmin(
-                    router, new AdminRequest.DropTable(found.id()), Catalog.class, deadlineNanos)
+                    router,
+                    new AdminRequest.DropTable(found.id(), keep.toMillis()),
+                    Catalog.class,
+                    deadlineNanos)
                 .thenApply(catalog -> found));
+  }
+
+  /** Restores the latest dropped {@code table} as {@code newName}. */
+  public CompletableFuture<Table> undropTable(String table, String newName) {
+    long deadlineNanos = router.computeDeadline(timeout);
+    return fetchCatalog(deadlineNanos)
+        .thenCompose(catalog ->
+            callForTable(
+                newName,
+                new AdminRequest.UndropTable(catalog.getDroppedTable(table).id(), newName),
+                deadlineNanos));
+  }
+
+  /** Removes the rows of the latest dropped {@code table} for good, and returns it. */
+  public CompletableFuture<Table> purgeTable(String table) {
+    long deadlineNanos = router.computeDeadline(timeout);
+    return fetchCatalog(deadlineNanos)
+        .thenApply(catalog -> catalog.getDroppedTable(table))
+        .thenCompose(found ->
+            Futures.callAdmin(
+                    router, new AdminRequest.PurgeTable(found.id()), Catalog.class, deadlineNanos)
+                .thenApply(catalog -> found));
+  }
+
+  public CompletableFuture<List<Table>> listDroppedTables() {
+    return fetchCatalog(router.computeDeadline(timeout)).thenApply(Catalog::droppedTables);
   }
 
   public CompletableFuture<Table> getTable(String table) {

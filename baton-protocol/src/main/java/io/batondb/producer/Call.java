@@ -129,6 +129,12 @@ final class Call<T extends Message> extends HedgedRequest
   }
 
   private Message guardChange(Message message) {
+    if (message instanceof AdminRequest.Attributed attributed) {
+      Message guarded = guardChange(attributed.action());
+      return guarded instanceof AdminRequest.Action action
+          ? new AdminRequest.Attributed(attributed.certificate(), action)
+          : guarded;
+    }
     if (!(message instanceof AdminRequest.Change change) || !change.confirmed()) {
       return message;
     }

@@ -1,5 +1,7 @@
 package io.batondb.protocol;
 
+import java.time.Duration;
+
 /** The limits that every interface enforces. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 1 << 10;
@@ -28,6 +30,12 @@ public final class Limits {
   public static final int RETAINED_ENDED_LOAD_COUNT = 10_000;
 
   public static final int RETAINED_ROLE_CHANGE_COUNT = 500;
+  public static final int RETAINED_ACTION_COUNT = 1000;
+
+  /** How long a dropped table can be restored. */
+  public static final Duration DEFAULT_DROPPED_TABLE_KEEP = Duration.ofDays(1);
+
+  public static final Duration MAX_DROPPED_TABLE_KEEP = Duration.ofDays(30);
 
   /** Each has at most 1 MiB, so they fit in half of a role store member's smallest heap. */
   public static final int RETAINED_LOSS_REPORT_COUNT = 128;

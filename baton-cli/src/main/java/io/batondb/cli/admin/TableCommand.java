@@ -8,6 +8,7 @@ import io.batondb.cli.TextTable;
 import io.batondb.client.ClientCore;
 import io.batondb.format.TableDescription;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
@@ -15,6 +16,7 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -110,9 +112,17 @@ public final class TableCommand {
   }
 
   @Command(name = "list", description = "Lists the tables.")
-  void listTables(@Mixin SessionOptions connection, @Mixin OutputOptions output)
+  void listTables(
+      @Option(names = "--dropped", description = "Lists the dropped tables that can be restored.")
+          boolean dropped,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
       throws InterruptedException {
     try (PairSession session = connection.openSession()) {
+      if (dropped) {
+        printDroppedTables(session.call(ClientCore::listDroppedTables), output);
+        return;
+      }
       List<Table> tables =
           session.call(ClientCore::listTables).stream()
               .sorted(Comparator.comparing(Table::name))
@@ -152,27 +162,106 @@ public final class TableCommand {
     }
   }
 
-  @Command(name = "drop", description = "Deletes a table and its rows from both clusters.")
+  /** The arguments of a command that removes a table. */
+  static final class ConfirmedName {
+    @Parameters(paramLabel = "TABLE")
+    String name = "";
+
+    @Option(
+        names = "--confirm",
+        required = true,
+        paramLabel = "TABLE",
+        description = "The table's name again.")
+    String confirmation = "";
+
+    String requireConfirmed(OutputOptions output) {
+      output.requireUsage(
+          name.equals(confirmation),
+          "--confirm %s is not the table's name %s"
+              .formatted(Diagnostics.describeValue(confirmation), Diagnostics.describeValue(name)));
+      return name;
+    }
+  }
+
+  @Command(
+      name = "drop",
+      description = "Removes a table from both clusters. 'undrop' restores it for a day.")
   void dropTable(
-      @Parameters(paramLabel = "TABLE") String name,
+      @Mixin ConfirmedName confirmed,
       @Option(
-              names = "--confirm",
-              required = true,
-              paramLabel = "TABLE",
-              description = "The table's name again.")
-          String confirmation,
+              names = "--keep",
+              paramLabel = "DURATION",
+              description = "How long the rows are kept for 'undrop', up to 30d. Default: 1d.")
+          @Nullable Duration keep,
+      @Option(names = "--purge", description = "Deletes the rows at once, for good.") boolean purge,
       @Mixin SessionOptions connection,
       @Mixin OutputOptions output)
       throws InterruptedException {
+    String name = confirmed.requireConfirmed(output);
+    output.requireUsage(!purge || keep == null, "--purge and --keep exclude each other");
+    Duration kept =
+        purge ? Duration.ZERO : Objects.requireNonNullElse(keep, Limits.DEFAULT_DROPPED_TABLE_KEEP);
     output.requireUsage(
-        name.equals(confirmation),
-        "--confirm %s is not the table's name %s"
-            .formatted(Diagnostics.describeValue(confirmation), Diagnostics.describeValue(name)));
+        kept.compareTo(Limits.MAX_DROPPED_TABLE_KEEP) <= 0,
+        "--keep=%s exceeds %s"
+            .formatted(Durations.format(kept), Durations.format(Limits.MAX_DROPPED_TABLE_KEEP)));
     try (PairSession session = connection.openSession()) {
       output.printResult(
-          new TableDescription(session.call(client -> client.dropTable(name))),
-          "Dropped table " + name);
+          new TableDescription(session.call(client -> client.dropTable(name, kept))),
+          kept.isZero()
+              ? "Dropped table " + name
+              : "Dropped table %s. For %s, 'baton table undrop %s' restores it, and 'baton table purge' frees its disk space."
+                  .formatted(name, Durations.format(kept), name));
     }
+  }
+
+  @Command(
+      name = "undrop",
+      description = "Restores the latest dropped table of that name, with its rows.")
+  void undropTable(
+      @Parameters(paramLabel = "TABLE") String name,
+      @Option(names = "--as", paramLabel = "NAME", description = "Restores it under another name.")
+          @Nullable String newName,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      printTable(
+          session.call(
+              client -> client.undropTable(name, Objects.requireNonNullElse(newName, name))),
+          output);
+    }
+  }
+
+  @Command(
+      name = "purge",
+      description = "Deletes the rows of the latest dropped table of that name, for good.")
+  void purgeTable(
+      @Mixin ConfirmedName confirmed, @Mixin SessionOptions connection, @Mixin OutputOptions output)
+      throws InterruptedException {
+    String name = confirmed.requireConfirmed(output);
+    try (PairSession session = connection.openSession()) {
+      output.printResult(
+          new TableDescription(session.call(client -> client.purgeTable(name))),
+          "Purged the dropped table " + name);
+    }
+  }
+
+  private static void printDroppedTables(List<Table> tables, OutputOptions output) {
+    record DroppedTable(String name, int id, long droppedAtMillis, long purgeAtMillis) {}
+    var json = new ArrayList<DroppedTable>();
+    var text = new TextTable("TABLE", "ID", "DROPPED", "KEPT UNTIL");
+    for (Table table : tables) {
+      Table.Drop drop = Objects.requireNonNull(table.drop());
+      json.add(
+          new DroppedTable(table.name(), table.id(), drop.droppedAtMillis(), drop.purgeAtMillis()));
+      text.addRow(
+          table.name(),
+          table.id(),
+          Instant.ofEpochMilli(drop.droppedAtMillis()),
+          Instant.ofEpochMilli(drop.purgeAtMillis()));
+    }
+    output.printResult(json, text.toString());
   }
 
   private static void printTable(Table table, OutputOptions output) {

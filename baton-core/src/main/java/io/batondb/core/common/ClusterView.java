@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param links null until the document has arrived
  * @param rolesSaved false while the role record is being written to the copy on this server's disk
  * @param unsavedTableIds the tables whose current schema that copy does not have yet
+ * @param restorableTableIds those of {@link Catalog#droppedTables}, which have a codec too
  */
 public record ClusterView(
     PairView pair,
@@ -35,7 +36,8 @@ public record ClusterView(
     Map<Long, LossReport> lossReportsByEpoch,
     Recoveries recoveries,
     boolean rolesSaved,
-    Set<Integer> unsavedTableIds) {
+    Set<Integer> unsavedTableIds,
+    Set<Integer> restorableTableIds) {
   public RoleRecord getRoles() {
     return pair.roles();
   }
@@ -95,9 +97,9 @@ public record ClusterView(
     return links;
   }
 
-  /** Throws NOT_FOUND if {@link #isDropped}. */
+  /** Throws NOT_FOUND if {@link #isDropped}, or if the table's rows are only kept for an undrop. */
   public void requireNotDropped(int tableId) {
-    if (isDropped(tableId)) {
+    if (isDropped(tableId) || restorableTableIds.contains(tableId)) {
       throw createDroppedError(tableId);
     }
   }
@@ -107,7 +109,7 @@ public record ClusterView(
         ErrorCode.NOT_FOUND, "tableId=%d has been dropped".formatted(tableId));
   }
 
-  /** Returns whether {@code tableId} has existed, and has been dropped. */
+  /** Returns whether {@code tableId} has existed, and has been dropped for good. */
   public boolean isDropped(int tableId) {
     return LostRow.isExportTable(tableId)
         ? tableId <= LostRow.getExportTableId(getRoles().retiredLossEpoch())

@@ -33,6 +33,7 @@ public final class DocumentUpdate {
   private final Function<DocumentUpdate, Runnable> decide;
   private final Map<String, RoleStore.@Nullable Document> documents = new TreeMap<>();
   private final Map<String, Object> changes = new TreeMap<>();
+  private final Map<String, Object> decodedByPath = new TreeMap<>();
   private @Nullable Catalog cachedCatalog;
   private List<CachedDocument> heldCopies = List.of();
   private int attemptCount;
@@ -74,9 +75,24 @@ public final class DocumentUpdate {
               + path
               + "; if it has lost its data, run 'baton recover role-store'");
     }
-    return cachedCatalog != null && path.equals(Documents.CATALOG)
-        ? type.cast(cachedCatalog)
-        : Json.decode(Objects.requireNonNull(documents.get(path)).data(), type);
+    if (path.equals(Documents.CATALOG) && cachedCatalog != null) {
+      return type.cast(cachedCatalog);
+    }
+    Object decoded = decodedByPath.get(path);
+    if (!type.isInstance(decoded)) {
+      decoded = Json.decode(Objects.requireNonNull(documents.get(path)).data(), type);
+      decodedByPath.put(path, decoded);
+    }
+    return type.cast(decoded);
+  }
+
+  /** Like {@link #get}, but returns what {@link #put} has replaced the document with. */
+  public <T> T getLatest(String path, Class<T> type) {
+    return changes.containsKey(path) ? type.cast(changes.get(path)) : get(path, type);
+  }
+
+  public boolean hasChanges() {
+    return !changes.isEmpty();
   }
 
   /**
@@ -89,6 +105,7 @@ public final class DocumentUpdate {
 
   private void startAttempt() {
     documents.clear();
+    decodedByPath.clear();
     changes.clear();
     if (++attemptCount > MAX_ATTEMPTS) {
       responder.fail(ErrorCode.UNAVAILABLE, "paths=" + paths + " kept changing in the role store");

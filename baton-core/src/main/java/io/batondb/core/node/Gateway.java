@@ -217,7 +217,10 @@ public final class Gateway implements ConnectionListener {
       case AdminRequest admin ->
           upstream
               .router()
-              .send(new Destination.Server(upstream.serverId()), admin, request::respond);
+              .send(
+                  new Destination.Server(upstream.serverId()),
+                  AdminRequest.attributeToCaller(admin, request.session.getCaller()),
+                  request::respond);
       default ->
           throw BatonException.invalid(
               "a gateway forwards only reads, admin requests and the writes of clients, not this %s",

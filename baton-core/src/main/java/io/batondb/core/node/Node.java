@@ -25,6 +25,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.PartitionRequest;
@@ -236,7 +237,9 @@ public final class Node implements ConnectionListener {
       case Envelope(long requestId, RelayRequest relayed) ->
           relayRequest(connection, requestId, relayed);
       case Envelope envelope ->
-          handleRequest(envelope.body(), createResponder(connection, envelope));
+          handleRequest(
+              AdminRequest.attributeToCaller(envelope.body(), connection.getCaller()),
+              createResponder(connection, envelope));
       case Subscribe subscription -> {
         subscriptions.addSubscription(connection, subscription);
         if (running != null) {

@@ -22,9 +22,10 @@ final class AccessRulesTest {
   @Test
   void everyAdminRequestHasARuleOtherThanTheDefault() throws ReflectiveOperationException {
     for (Class<?> type : listRecordTypes(AdminRequest.class).toList()) {
-      assertThat(AccessRules.getRequiredPermission(createRequest(type)))
+      // Only a server may name another caller.
+      assertThat(AccessRules.getRequiredPermission(createRequest(type)) == Permission.SERVER)
           .as("AccessRules for %s", type.getSimpleName())
-          .isNotEqualTo(Permission.SERVER);
+          .isEqualTo(type == AdminRequest.Attributed.class);
     }
   }
 

@@ -2,6 +2,7 @@ package io.batondb.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's request for a role change. It stays in the role record until it has an outcome.
@@ -68,6 +69,21 @@ public record Transition(
         forced,
         requestedBy,
         requestedAtMillis);
+  }
+
+  /** Adds what a server has verified to {@link #requestedBy}, which the caller has chosen. */
+  public Transition withCertificate(@Nullable String certificate) {
+    return certificate == null
+        ? this
+        : new Transition(
+            id,
+            kind,
+            target,
+            maxPauseMillis,
+            timeoutMillis,
+            forced,
+            requestedBy + " certificate=" + certificate,
+            requestedAtMillis);
   }
 
   /** Returns a noun phrase, such as "failover to west". */

@@ -1,7 +1,9 @@
 package io.batondb.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.AdminAction;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
@@ -30,6 +32,29 @@ public sealed interface AdminRequest extends Message {
   /** A request that changes nothing, so its outcome is never unknown. */
   sealed interface Query extends AdminRequest {}
 
+  /** A request that the history records with its caller. */
+  sealed interface Action extends AdminRequest {}
+
+  /**
+   * An action of the caller with {@code certificate}. Only a server may send it, for a caller of
+   * its gateway or of its HTTP API.
+   */
+  record Attributed(
+      String certificate,
+      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+          Action action)
+      implements AdminRequest {}
+
+  /**
+   * Returns {@code request} with the name of {@code caller}, if it is an action and there is a
+   * certificate.
+   */
+  static Message attributeToCaller(Message request, Caller caller) {
+    return request instanceof Action action && !caller.equals(Caller.UNRESTRICTED)
+        ? new Attributed(caller.name(), action)
+        : request;
+  }
+
   /** A request whose repetition could undo a later one. It is sent in a {@link GuardedChange}. */
   sealed interface Change extends AdminRequest {
     /** Returns false for a preview, which changes nothing and needs no guard. */
@@ -56,7 +81,7 @@ public sealed interface AdminRequest extends Message {
       long baseVersion,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           Change change)
-      implements AdminRequest {}
+      implements Action {}
 
   /**
    * The {@code baseVersion} for the next attempt of a {@link GuardedChange}.
@@ -72,13 +97,38 @@ public sealed interface AdminRequest extends Message {
   record GetCatalog() implements Query {}
 
   /** Returns the {@link Catalog} with the table. CONFLICT if it exists with another schema. */
-  record CreateTable(String name, TableSchema schema) implements Change {}
+  record CreateTable(String name, TableSchema schema) implements Change, Action {}
 
   /** Returns the {@link Catalog} with the column. CONFLICT if it exists with another type. */
   record AddColumn(int tableId, Column column) implements Change {}
 
-  /** Returns the {@link Catalog} without the table. */
-  record DropTable(int tableId) implements Change {}
+  /**
+   * Returns the {@link Catalog} without the table.
+   *
+   * @param keepMillis how long {@link UndropTable} can restore it. With 0, it is purged.
+   */
+  record DropTable(int tableId, long keepMillis) implements Change {
+    /** Creates a request that purges the table. */
+    public DropTable(int tableId) {
+      this(tableId, 0);
+    }
+  }
+
+  /**
+   * Returns the {@link Catalog} with the dropped table as {@code name}. CONFLICT if that is taken.
+   */
+  record UndropTable(int tableId, String name) implements Change {}
+
+  /** Returns the {@link Catalog} without the dropped table. CONFLICT if it has been restored. */
+  record PurgeTable(int tableId) implements Change {}
+
+  /**
+   * Returns an {@link ActionsResponse} with at most {@code limit} actions. Needs the role store.
+   */
+  record GetActions(int limit) implements Query {}
+
+  /** The latest administrative actions, oldest first. */
+  record ActionsResponse(List<AdminAction> actions) implements Message {}
 
   /**
    * Returns a {@link StatusResponse}. Takes up to a second if a server is silent. Needs no role
@@ -112,7 +162,7 @@ public sealed interface AdminRequest extends Message {
    *     role change ends the epoch, so only this keeps a late attempt from undoing a later one.
    */
   record StartTransition(Transition transition, long expectedEpoch, @Nullable String previousId)
-      implements AdminRequest {
+      implements Action {
     public StartTransition(Transition transition, long expectedEpoch) {
       this(transition, expectedEpoch, null);
     }
@@ -137,7 +187,7 @@ public sealed interface AdminRequest extends Message {
    * Ends the role change unless it has an outcome already, and returns a {@link TransitionResponse}
    * with the outcome.
    */
-  record AbortTransition(String transitionId) implements AdminRequest {}
+  record AbortTransition(String transitionId) implements Action {}
 
   /**
    * Creates the load unless it exists, and returns a {@link LoadResponse} with the stored record.
@@ -178,13 +228,13 @@ public sealed interface AdminRequest extends Message {
    * Makes servers refuse the load's chunks from the moment they learn of it, and returns a {@link
    * LoadResponse}. Saved rows stay. CONFLICT if the load is complete.
    */
-  record CancelLoad(int tableId, String loadId) implements AdminRequest {}
+  record CancelLoad(int tableId, String loadId) implements Action {}
 
   /**
    * Cancels one open load whose version is in the future. If there is none, leaders stop raising
    * versions to those of such loads. The response is a {@link LoadRepairStep}.
    */
-  record RepairLoads() implements AdminRequest {}
+  record RepairLoads() implements Action {}
 
   /** {@code endedLoad} is null after the last step. */
   record LoadRepairStep(@Nullable LoadRecord endedLoad) implements Message {}
@@ -201,7 +251,7 @@ public sealed interface AdminRequest extends Message {
    * Keeps the stream of {@code keptCluster}, the Active, in every partition that has forked, and
    * takes the other cluster Offline with a loss report. Returns the {@link RoleRecord}.
    */
-  record ResolveFork(String keptCluster, long expectedEpoch) implements AdminRequest {}
+  record ResolveFork(String keptCluster, long expectedEpoch) implements Action {}
 
   /**
    * Returns the {@link RecoveryPlan} for the partitions of {@code cluster} that have no quorum, and
@@ -224,13 +274,13 @@ public sealed interface AdminRequest extends Message {
   /** Like {@link RecoverPartitions}, for a failover whose target is Offline. */
   record PromoteCluster(
       Transition transition, boolean confirmed, boolean poweredOff, boolean allowEmpty)
-      implements AdminRequest {}
+      implements Action {}
 
   /**
    * Returns the {@link RoleStorePlan}, and if {@code confirmed}, fills an empty role store from the
    * server's copies.
    */
-  record RestoreRoleStore(boolean confirmed, boolean poweredOff) implements AdminRequest {}
+  record RestoreRoleStore(boolean confirmed, boolean poweredOff) implements Action {}
 
   /**
    * The response to {@link RestoreRoleStore}. {@code needed} is whether the store had no role
@@ -246,7 +296,7 @@ public sealed interface AdminRequest extends Message {
    * Raises the pair's feature level to {@code level}, unless it has been reached, and returns the
    * {@link UpgradeStatus}. CONFLICT if a server or a linked cluster is not ready for it.
    */
-  record FinalizeUpgrade(int level) implements AdminRequest {}
+  record FinalizeUpgrade(int level) implements Action {}
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements Change {}

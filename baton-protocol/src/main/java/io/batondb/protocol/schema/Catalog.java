@@ -1,13 +1,17 @@
 package io.batondb.protocol.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Feature;
 import io.batondb.protocol.PairDocument;
 import io.batondb.protocol.Unmodifiable;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,24 +19,61 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the role store's version of this document
  * @param featureLevel the level up to which formats may be written in the pair
+ * @param droppedTables those that can be restored. Replicas keep and copy their rows, but take no
+ *     read or write for them.
  */
 public record Catalog(
-    String pairId, long version, int nextTableId, List<Table> tables, int featureLevel)
+    String pairId,
+    long version,
+    int nextTableId,
+    List<Table> tables,
+    int featureLevel,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Table> droppedTables)
     implements PairDocument {
   public Catalog {
     tables = Unmodifiable.copyList(tables);
+    droppedTables = droppedTables == null ? List.of() : Unmodifiable.copyList(droppedTables);
     // The documents of releases up to 39e52b9 have no level.
     featureLevel = Math.max(featureLevel, Feature.BASE.level());
   }
 
   /** Creates a catalog of the first feature level. */
   public Catalog(String pairId, long version, int nextTableId, List<Table> tables) {
-    this(pairId, version, nextTableId, tables, Feature.BASE.level());
+    this(pairId, version, nextTableId, tables, Feature.BASE.level(), List.of());
+  }
+
+  /** Creates a catalog of live and dropped tables. */
+  public static Catalog ofAllTables(
+      String pairId, long version, int nextTableId, Collection<Table> allTables, int featureLevel) {
+    return new Catalog(
+        pairId,
+        version,
+        nextTableId,
+        allTables.stream().filter(table -> table.drop() == null).toList(),
+        featureLevel,
+        allTables.stream().filter(table -> table.drop() != null).toList());
+  }
+
+  /** Returns the live and the dropped tables. */
+  public List<Table> listAllTables() {
+    return Stream.concat(tables.stream(), droppedTables.stream()).toList();
+  }
+
+  /** Returns the dropped table {@code name} that was dropped last, or throws NOT_FOUND. */
+  public Table getDroppedTable(String name) {
+    return droppedTables.stream()
+        .filter(table -> table.name().equals(name))
+        .max(Comparator.comparingLong(Table::changedVersion))
+        .orElseThrow(() ->
+            new BatonException(
+                ErrorCode.NOT_FOUND,
+                "no dropped table %s is kept; see 'baton table list --dropped' and 'baton history'"
+                    .formatted(Diagnostics.describeValue(name))));
   }
 
   /** Returns the next version, at {@code level}. */
   public Catalog withFeatureLevel(int level) {
-    return new Catalog(pairId, version + 1, nextTableId, tables, level);
+    return new Catalog(pairId, version + 1, nextTableId, tables, level, droppedTables);
   }
 
   public @Nullable Table findTable(String name) {

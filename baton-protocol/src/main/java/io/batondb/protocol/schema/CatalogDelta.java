@@ -2,12 +2,17 @@ package io.batondb.protocol.schema;
 
 import io.batondb.protocol.PairDocument;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Takes a catalog of any version from {@code baseVersion} on to {@code version}. */
+/**
+ * Takes a catalog of any version from {@code baseVersion} on to {@code version}.
+ *
+ * @param createdTables also those with another change than a new column
+ * @param droppedTableIds those of the purged tables
+ */
 public record CatalogDelta(
     String pairId,
     long baseVersion,
@@ -40,10 +45,10 @@ public record CatalogDelta(
     Map<Integer, Table> nextTables = indexTables(next);
     var createdTables = new ArrayList<Table>();
     var addedColumns = new ArrayList<AddedColumns>();
-    for (Table table : next.tables()) {
+    for (Table table : nextTables.values()) {
       Table previous = baseTables.get(table.id());
       List<Column> columns = table.schema().columns();
-      if (previous == null) {
+      if (previous == null || table.changedVersion() > base.version()) {
         createdTables.add(table);
       } else if (previous.schema().columns().size() < columns.size()) {
         int firstIndex = previous.schema().columns().size();
@@ -55,7 +60,7 @@ public record CatalogDelta(
     // A version in between may have a table that neither end has.
     List<Integer> droppedTableIds =
         IntStream.concat(
-                base.tables().stream().mapToInt(Table::id),
+                baseTables.keySet().stream().mapToInt(Integer::intValue),
                 IntStream.range(base.nextTableId(), next.nextTableId()))
             .filter(id -> !nextTables.containsKey(id))
             .boxed()
@@ -82,12 +87,12 @@ public record CatalogDelta(
     createdTables.forEach(table -> tables.put(table.id(), table));
     addedColumns.forEach(
         added -> tables.computeIfPresent(added.tableId(), (id, table) -> added.applyTo(table)));
-    return new Catalog(pairId, version, nextTableId, List.copyOf(tables.values()), featureLevel);
+    return Catalog.ofAllTables(pairId, version, nextTableId, tables.values(), featureLevel);
   }
 
   private static Map<Integer, Table> indexTables(Catalog catalog) {
-    var tables = new LinkedHashMap<Integer, Table>();
-    catalog.tables().forEach(table -> tables.put(table.id(), table));
+    var tables = new TreeMap<Integer, Table>();
+    catalog.listAllTables().forEach(table -> tables.put(table.id(), table));
     return tables;
   }
 }

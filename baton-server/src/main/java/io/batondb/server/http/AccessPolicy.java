@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param anonymousMonitoring whether MONITOR needs no certificate
  */
 record AccessPolicy(TransportSecurity security, boolean anonymousMonitoring) {
-  /** Throws UNAUTHENTICATED or FORBIDDEN unless the request is allowed. */
-  void validateRequest(Channel socket, HttpRequest head) {
+  /** Returns the caller. Throws UNAUTHENTICATED or FORBIDDEN unless the request is allowed. */
+  Caller validateRequest(Channel socket, HttpRequest head) {
     Caller caller = security.authenticate(socket);
     if (caller.hasPermission(Permission.SERVER)) {
-      return;
+      return caller;
     }
     RequestTarget target = RequestTarget.parse(head.uri());
     Permission required = findRequiredPermission(head.method(), target.segments());
@@ -37,6 +37,7 @@ record AccessPolicy(TransportSecurity security, boolean anonymousMonitoring) {
       // Otherwise anybody could use up the memory budget.
       throw caller.createRefusal(Permission.MONITOR, "a request with a body");
     }
+    return caller;
   }
 
   /**

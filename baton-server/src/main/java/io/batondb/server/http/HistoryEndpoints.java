@@ -5,6 +5,7 @@ import io.batondb.client.RoleHistory;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.AdminAction;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleChange;
@@ -33,7 +34,10 @@ record HistoryEndpoints(Router router) {
         _ ->
             confirmRoles()
                 .thenCompose(this::fetchChanges)
-                .thenApply(changes -> Response.ofJson(Map.of("changes", changes))));
+                .thenCompose(changes ->
+                    fetchActions()
+                        .thenApply(actions ->
+                            Response.ofJson(Map.of("changes", changes, "actions", actions)))));
     routes.addRoute(
         HttpMethod.GET,
         "/v1/loss-reports",
@@ -76,6 +80,15 @@ record HistoryEndpoints(Router router) {
   private CompletableFuture<List<RoleChange>> fetchChanges(RoleRecord roles) {
     long deadlineNanos = router.computeDeadline(Gateway.REQUEST_TIMEOUT);
     return RoleHistory.fetchChanges(router, roles, MAX_ENTRY_COUNT, () -> deadlineNanos);
+  }
+
+  private CompletableFuture<List<AdminAction>> fetchActions() {
+    return Futures.callAdmin(
+            router,
+            new AdminRequest.GetActions(MAX_ENTRY_COUNT),
+            AdminRequest.ActionsResponse.class,
+            router.computeDeadline(CONFIRMATION_TIMEOUT))
+        .thenApply(response -> response.actions().reversed());
   }
 
   private CompletableFuture<List<LossReport>> fetchLossReports(RoleRecord roles) {

@@ -213,8 +213,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // cannot be found.
     keepAlive = HttpUtil.isKeepAlive(head) && !expectsContinue;
     services.originPolicy().validateHeaders(head.headers());
-    services.accessPolicy().validateRequest(channel, head);
-    buffer = new RequestBuffer(head, reservation);
+    buffer =
+        new RequestBuffer(
+            head, services.accessPolicy().validateRequest(channel, head), reservation);
     if (expectsContinue) {
       keepAlive = HttpUtil.isKeepAlive(head);
       channel.writeAndFlush(

@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import io.batondb.producer.PartitionWrite;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Names;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param headBytes the estimated memory of all but the body
  */
 record Request(
+    Caller caller,
     HttpMethod method,
     RequestTarget target,
     HttpHeaders headers,

@@ -1,6 +1,7 @@
 package io.batondb.server.http;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
@@ -22,6 +23,7 @@ final class RequestBuffer {
   private static final int BODY_COPY_COUNT = 3;
 
   private final HttpRequest head;
+  private final Caller caller;
   private final MemoryBudget.Reservation reservation;
   private final long headBytes;
   private byte[] body = new byte[0];
@@ -30,7 +32,8 @@ final class RequestBuffer {
   /**
    * Throws, before any of the body has been read, if the headers show that it cannot be accepted.
    */
-  RequestBuffer(HttpRequest head, MemoryBudget.Reservation reservation) {
+  RequestBuffer(HttpRequest head, Caller caller, MemoryBudget.Reservation reservation) {
+    this.caller = caller;
     this.head = head;
     this.reservation = reservation;
     headBytes = estimateHeadBytes(head);
@@ -85,6 +88,7 @@ final class RequestBuffer {
 
   Request toRequest() {
     return new Request(
+        caller,
         head.method(),
         RequestTarget.parse(head.uri()),
         head.headers(),

@@ -54,7 +54,7 @@ final class TableEndpoints {
         "/v1/tables/{table}",
         new Routes.Inputs(List.of(), List.of(), true),
         request ->
-            core.createTable(request.getTableName(), parseSchema(request))
+            core.createTable(request.getTableName(), parseSchema(request), request.caller())
                 .thenApply(TableEndpoints::renderTable));
   }
 

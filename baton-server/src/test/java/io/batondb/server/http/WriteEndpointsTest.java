@@ -3,6 +3,7 @@ package io.batondb.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ReadOptions;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.TableSchema;
@@ -59,6 +60,7 @@ class WriteEndpointsTest {
     var routes = new Routes(errors);
     var request =
         new Request(
+            Caller.UNRESTRICTED,
             HttpMethod.POST,
             RequestTarget.parse("/v1/tables/" + TABLE + "/rows"),
             EmptyHttpHeaders.INSTANCE,

@@ -115,7 +115,7 @@ final class FailoverCommandsTest {
     assertThat(commands.expectSuccess("export scans").out().lines())
         .containsExactlyInAnyOrder(
             "{\"id\":\"overwritten\",\"step\":2}", "{\"id\":\"newer\",\"step\":9}");
-    JsonNode history = commands.runForJson("history");
+    JsonNode history = commands.runForJson("history --roles");
     assertThat(history.findValuesAsString("kind"))
         .containsExactly("failover", "rejoin", "switchover");
     assertThat(history.at("/0/lossReport/lostRowCount").asLong()).isEqualTo(5);

@@ -187,6 +187,23 @@ final class PairCommandsTest {
     commands.expectSuccess("table drop notes --confirm notes");
     assertThat(commands.runForJson("table list").findValuesAsString("name"))
         .doesNotContain("notes");
+
+    commands.expectStatus(ExitStatus.FAILED, "get notes a");
+    assertThat(commands.expectSuccess("table list --dropped").out()).contains("notes");
+    commands.expectSuccess("table undrop notes");
+    assertThat(commands.expectSuccess("export notes --format csv").out())
+        .isEqualTo("id,body\na,\n");
+    commands.expectSuccess("table drop notes --confirm notes --keep 1h");
+    commands.expectSuccess("table purge notes --confirm notes");
+    commands.expectStatus(ExitStatus.FAILED, "table undrop notes");
+    assertThat(commands.expectSuccess("history").out())
+        .containsSubsequence(
+            "table create notes",
+            "body:text",
+            "table drop notes",
+            "table undrop notes",
+            "keep=1h",
+            "table purge notes");
   }
 
   @Test

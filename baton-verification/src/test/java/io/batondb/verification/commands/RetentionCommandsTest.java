@@ -83,7 +83,7 @@ final class RetentionCommandsTest {
                   CommandRunner.TIMEOUT, () -> getLargestRowBytes(deployment) > 3 * ROUND_BYTES))
           .isTrue();
 
-      commands.expectSuccess("table drop permanent --confirm permanent");
+      commands.expectSuccess("table drop permanent --confirm permanent --purge");
       assertThat(
               Polling.waitUntil(
                   CommandRunner.TIMEOUT, () -> getLargestRowBytes(deployment) < ROUND_BYTES / 8))

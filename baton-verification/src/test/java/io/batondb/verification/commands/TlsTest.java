@@ -238,6 +238,36 @@ final class TlsTest {
   }
 
   @Test
+  void historyNamesTheCertificateOfEachAction() throws Exception {
+    commands.waitUntilHealthy();
+    Path tlsDirectory = deployment.issueCertificate("auditor", "--grant local:admin");
+    Path config = tlsDirectory.resolve("client.yaml");
+    deployment.createClientConfig(Path.of(".")).write(config);
+    String schema = "{\"columns\":[{\"name\":\"id\",\"type\":\"text\"}],\"partitionKey\":\"id\"}";
+    assertThat(
+            TlsProbe.create(tlsDirectory)
+                .sendHttp(server.httpAddress(), "PUT /v1/tables/audited", schema))
+        .isEqualTo(200);
+    for (String command :
+        List.of("table drop audited --confirm audited", "offline west", "rejoin west")) {
+      String standby =
+          commands.runForJson("status").at("/clusters/east/role").asString().equals("Active")
+              ? "west"
+              : "east";
+      commands.expectSuccess(command.replace("west", standby) + " --config " + config);
+    }
+    assertThat(
+            commands
+                .runForJson("history --limit 4")
+                .valueStream()
+                .map(entry -> entry.get("request")))
+        .allSatisfy(request ->
+            assertThat(request.get("requestedBy").asString()).endsWith("certificate=auditor"))
+        .extracting(request -> request.get("kind").asString())
+        .containsExactly("table create", "table drop", "offline", "rejoin");
+  }
+
+  @Test
   void applicationWritesThroughASwitchoverThatItCannotStart() throws Exception {
     Path tlsDirectory = deployment.issueCertificate("application", "--grant local:read,write");
     Path config = tlsDirectory.resolve("client.yaml");

@@ -198,7 +198,7 @@ final class RetentionScenarioTest extends RetentionFixture {
         simulation.getNetwork().block(Scenario.selectStreamLane(simulation));
     forEachParcel(parcel -> client.put(TABLE, createRow(parcel, getTime(), getTime())));
     assertThat(listStoredRows(table)).isNotEmpty();
-    awaitResult(client.dropTable(TABLE));
+    awaitResult(client.dropTable(TABLE, Duration.ZERO));
     restartServer(EAST, 0);
     cut.cancel();
     Scenario.completeSwitchover(simulation);

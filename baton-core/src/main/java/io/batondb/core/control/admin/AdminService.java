@@ -18,6 +18,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches the requests that concern the whole pair. */
 public final class AdminService {
@@ -30,6 +31,8 @@ public final class AdminService {
   private final LoadRequests loads;
   private final UpgradeRequests upgrades;
   private final RecoveryService recovery;
+  private final ChangeQueue changes;
+  private final ActionHistory history;
   private int pendingCount;
 
   public AdminService(
@@ -44,6 +47,9 @@ public final class AdminService {
     this.transitions = transitions;
     this.barrier = barrier;
     loads = new LoadRequests(context, barrier);
+    changes = new ChangeQueue(context);
+    history = new ActionHistory(context, changes);
+    new TablePurger(context, changes).start();
     upgrades = new UpgradeRequests(context, statusCollector, barrier);
   }
 
@@ -69,20 +75,34 @@ public final class AdminService {
           return response;
         });
     try {
-      dispatchRequest(request, responder);
+      dispatchRequest(request, null, responder);
     } catch (BatonException exception) {
       responder.fail(exception);
     }
   }
 
-  private void dispatchRequest(AdminRequest request, Responder responder) {
+  private void dispatchRequest(
+      AdminRequest request, @Nullable String certificate, Responder caller) {
+    Responder responder =
+        request instanceof AdminRequest.Action action
+            ? history.recordResult(action, certificate, caller)
+            : caller;
     switch (request) {
+      case AdminRequest.Attributed attributed ->
+          dispatchRequest(attributed.action(), attributed.certificate(), responder);
+      case AdminRequest.GetActions get -> history.respondWithActions(get.limit(), responder);
       case AdminRequest.GetCatalog _ -> getCatalog(responder);
       case AdminRequest.GetStatus _ ->
           statusCollector.collectSettledStatus(
               status -> responder.respond(new AdminRequest.StatusResponse(status)));
       case AdminRequest.PredictPause _ -> transitions.predictPause(responder);
-      case AdminRequest.StartTransition start -> transitions.startTransition(start, responder);
+      case AdminRequest.StartTransition start ->
+          transitions.startTransition(
+              new AdminRequest.StartTransition(
+                  start.transition().withCertificate(certificate),
+                  start.expectedEpoch(),
+                  start.previousId()),
+              responder);
       case AdminRequest.AwaitTransition await ->
           transitions.awaitResult(await.transitionId(), false, responder);
       case AdminRequest.AbortTransition abort ->
@@ -113,7 +133,8 @@ public final class AdminService {
                       : context.metadata().getAdminChangeVersion(),
                   true));
       case AdminRequest.GuardedChange guarded ->
-          new ChangeRequest(context, statusCollector, barrier, recovery, guarded)
+          new ChangeRequest(
+                  context, statusCollector, barrier, recovery, changes, guarded, certificate)
               .applyChange(responder);
       case AdminRequest.Change _ ->
           throw BatonException.invalid(

@@ -2,56 +2,76 @@ package io.batondb.core.control.admin;
 
 import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
-import io.batondb.core.control.DocumentUpdate;
 import io.batondb.core.control.metadata.AdminChangeLog;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Message;
-import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.AdminAction;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one {@link AdminRequest.GuardedChange} take effect once, and never after a later change of
  * its subject.
  */
 final class ChangeGuard {
-  private static final List<String> GUARD_PATHS = List.of(Documents.ADMIN_CHANGES, Documents.ROLES);
-
   private final ControlContext context;
+  private final ChangeQueue queue;
   private final AdminRequest.GuardedChange request;
+  private final @Nullable String certificate;
 
-  ChangeGuard(ControlContext context, AdminRequest.GuardedChange request) {
+  ChangeGuard(
+      ControlContext context,
+      ChangeQueue queue,
+      AdminRequest.GuardedChange request,
+      @Nullable String certificate) {
     this.context = context;
+    this.queue = queue;
     this.request = request;
+    this.certificate = certificate;
   }
 
   /**
-   * Like {@link DocumentUpdate#run}. If an earlier attempt has been applied, {@code decide} is not
-   * called, and {@code getResponse} gives the response.
+   * Commits the change, and then responds with the result of {@code getResponse}.
+   *
+   * @param apply returns whether it has changed anything. It is not called if an earlier attempt
+   *     has been applied.
    */
   void updateDocuments(
       Responder responder,
       List<String> paths,
-      Function<DocumentUpdate, Runnable> decide,
-      Function<DocumentUpdate, Message> getResponse) {
-    DocumentUpdate.run(
-        context,
+      Predicate<ChangeBatch> apply,
+      Function<ChangeBatch, Message> getResponse) {
+    queue.submitChange(
+        paths,
         responder,
-        Stream.concat(paths.stream(), GUARD_PATHS.stream()).toList(),
-        update -> {
-          if (!getLog(update).hasApplied(request.changeId())) {
-            return decideChange(update, responder, decide, true);
+        batch -> {
+          Runnable respond =
+              () -> {
+                Message response = getResponse.apply(batch);
+                context.metadata().offer(response);
+                responder.respond(response);
+              };
+          if (batch.getStoredLog().hasApplied(request.changeId())) {
+            return respond;
           }
-          Message response = getResponse.apply(update);
-          return () -> {
-            context.metadata().offer(response);
-            responder.respond(response);
-          };
+          return decideChange(
+              batch,
+              responder,
+              () -> {
+                // A purge removes the name that the description needs.
+                AdminAction action = describeChange(batch);
+                if (apply.test(batch)) {
+                  batch.addAction(action);
+                }
+                return respond;
+              },
+              true);
         });
   }
 
@@ -68,21 +88,23 @@ final class ChangeGuard {
             responder.fail(exception);
           }
         };
-    DocumentUpdate.run(
-        context,
-        responder,
-        GUARD_PATHS,
-        update -> decideChange(update, responder, _ -> checkedAction, false));
+    queue.submitChange(
+        List.of(), responder, batch -> decideChange(batch, responder, () -> checkedAction, false));
   }
 
-  private Runnable decideChange(
-      DocumentUpdate update,
-      Responder responder,
-      Function<DocumentUpdate, Runnable> decide,
-      boolean applies) {
-    AdminChangeLog log = getLog(update);
-    int subjectHash = getSubject(update).hashCode();
-    if (!log.isUnchangedSince(request.baseVersion(), subjectHash)) {
+  private @Nullable Runnable decideChange(
+      ChangeBatch batch, Responder responder, Supplier<Runnable> decide, boolean applies) {
+    AdminChangeLog log = batch.getStoredLog();
+    AdminRequest.Change change = request.change();
+    int subjectHash = getSubject(batch).hashCode();
+    boolean commutes = change instanceof AdminRequest.AddColumn;
+    if (batch.hasEntry(request.changeId())
+        || !batch.acceptsSubject(subjectHash, commutes)
+        || batch.hasPutDocument()) {
+      return null;
+    }
+    // A late attempt to add a column undoes nothing, and its repetition changes nothing.
+    if (!commutes && !log.isUnchangedSince(request.baseVersion(), subjectHash)) {
       return () ->
           responder.respond(
               new AdminRequest.ChangeVersion(
@@ -91,40 +113,41 @@ final class ChangeGuard {
     if (!log.endsUnapplied(subjectHash)) {
       // Many applications may create one table at once, so they write no entry unless they must
       // invalidate a drop. For that, a drop takes effect only after an entry that is not applied.
-      if (request.change() instanceof AdminRequest.CreateTable create
-          && getCatalog(update).findTable(create.name()) != null) {
-        return decide.apply(update);
+      if (change instanceof AdminRequest.CreateTable create
+          && batch.getCatalogEditor().hasLiveTable(create.name())) {
+        return decide.get();
       }
-      if (request.change() instanceof AdminRequest.DropTable drop
-          && getCatalog(update).findTable(drop.tableId()) != null) {
-        AdminChangeLog next =
-            log.appendEntry(new AdminChangeLog.Entry(request.changeId(), subjectHash, false));
-        update.put(Documents.ADMIN_CHANGES, next);
-        return () -> responder.respond(new AdminRequest.ChangeVersion(next.version(), true));
+      if (change instanceof AdminRequest.DropTable drop
+          && batch.getCatalogEditor().findTable(drop.tableId()) != null) {
+        batch.addEntry(request.changeId(), subjectHash, false, false);
+        return () -> responder.respond(new AdminRequest.ChangeVersion(log.version() + 1, true));
       }
     }
-    Runnable onCommitted;
-    boolean applied = applies;
     try {
-      onCommitted = decide.apply(update);
+      Runnable onCommitted = decide.get();
+      batch.addEntry(request.changeId(), subjectHash, applies, commutes);
+      return onCommitted;
     } catch (BatonException exception) {
       if (exception.getCode().isRetryable()) {
         throw exception;
       }
-      applied = false;
-      onCommitted = () -> responder.fail(exception);
+      batch.addEntry(request.changeId(), subjectHash, false, commutes);
+      return () -> responder.fail(exception);
     }
-    update.put(
-        Documents.ADMIN_CHANGES,
-        log.appendEntry(new AdminChangeLog.Entry(request.changeId(), subjectHash, applied)));
-    return onCommitted;
   }
 
-  private String getSubject(DocumentUpdate update) {
+  private AdminAction describeChange(ChangeBatch batch) {
+    return new ActionFactory(context.getTimeMillis(), certificate)
+        .describeChange(request.change(), tableId -> getTableName(batch, tableId));
+  }
+
+  private String getSubject(ChangeBatch batch) {
     return switch (request.change()) {
       case AdminRequest.CreateTable create -> "table/" + create.name();
-      case AdminRequest.AddColumn add -> getTableSubject(update, add.tableId());
-      case AdminRequest.DropTable drop -> getTableSubject(update, drop.tableId());
+      case AdminRequest.AddColumn add -> "table/" + getTableName(batch, add.tableId());
+      case AdminRequest.DropTable drop -> "table/" + getTableName(batch, drop.tableId());
+      case AdminRequest.PurgeTable purge -> "table/" + getTableName(batch, purge.tableId());
+      case AdminRequest.UndropTable undrop -> "table/" + getTableName(batch, undrop.tableId());
       case AdminRequest.CreateLink create -> "link/" + create.link().name();
       case AdminRequest.UpdateLink change -> "link/" + change.name();
       case AdminRequest.DropLink drop -> "link/" + drop.name();
@@ -139,20 +162,8 @@ final class ChangeGuard {
     };
   }
 
-  private static String getTableSubject(DocumentUpdate update, int tableId) {
-    Table table = getCatalog(update).findTable(tableId);
-    return "table/" + (table == null ? "" : table.name());
-  }
-
-  private static Catalog getCatalog(DocumentUpdate update) {
-    return update.get(Documents.CATALOG, Catalog.class);
-  }
-
-  private static AdminChangeLog getLog(DocumentUpdate update) {
-    // A restore writes the role record last, and would overwrite an earlier change.
-    var _ = update.get(Documents.ROLES, RoleRecord.class);
-    return update.getVersion(Documents.ADMIN_CHANGES) == 0
-        ? AdminChangeLog.EMPTY
-        : update.get(Documents.ADMIN_CHANGES, AdminChangeLog.class);
+  private static String getTableName(ChangeBatch batch, int tableId) {
+    Table table = batch.getCatalogEditor().findTable(tableId);
+    return table == null ? "" : table.name();
   }
 }

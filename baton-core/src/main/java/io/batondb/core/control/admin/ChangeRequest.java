@@ -9,6 +9,7 @@ import io.batondb.core.control.recovery.RecoveryService;
 import io.batondb.core.control.status.StatusCollector;
 import io.batondb.core.control.topology.ServerChanges;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLinks;
@@ -16,8 +17,11 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one attempt of an {@link AdminRequest.Change}. */
 final class ChangeRequest {
@@ -33,13 +37,15 @@ final class ChangeRequest {
       StatusCollector statusCollector,
       ChangeBarrier barrier,
       RecoveryService recovery,
-      AdminRequest.GuardedChange request) {
+      ChangeQueue queue,
+      AdminRequest.GuardedChange request,
+      @Nullable String certificate) {
     this.context = context;
     this.statusCollector = statusCollector;
     this.barrier = barrier;
     this.recovery = recovery;
     this.request = request;
-    guard = new ChangeGuard(context, request);
+    guard = new ChangeGuard(context, queue, request, certificate);
   }
 
   void applyChange(Responder responder) {
@@ -47,20 +53,21 @@ final class ChangeRequest {
       case AdminRequest.CreateTable create ->
           changeCatalog(
               responder,
-              (catalog, update) ->
-                  CatalogChanges.createTable(
-                      catalog,
+              (editor, update) ->
+                  editor.createTable(
                       create.name(),
                       create.schema(),
                       update.get(Documents.ROLES, RoleRecord.class).epoch(),
                       TableLimit.getMaxTableCount(context)));
       case AdminRequest.AddColumn add ->
-          changeCatalog(
-              responder,
-              (catalog, _) -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
+          changeCatalog(responder, (editor, _) -> editor.addColumn(add.tableId(), add.column()));
       case AdminRequest.DropTable drop ->
+          changeCatalog(responder, (editor, _) -> dropTable(editor, drop));
+      case AdminRequest.PurgeTable purge ->
+          changeCatalog(responder, (editor, _) -> editor.purgeDroppedTable(purge.tableId()));
+      case AdminRequest.UndropTable undrop ->
           changeCatalog(
-              responder, (catalog, _) -> CatalogChanges.dropTable(catalog, drop.tableId()));
+              responder, (editor, _) -> editor.undropTable(undrop.tableId(), undrop.name()));
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->
           changeTopology(
@@ -104,6 +111,20 @@ final class ChangeRequest {
     }
   }
 
+  private void dropTable(CatalogEditor editor, AdminRequest.DropTable drop) {
+    if (drop.keepMillis() < 0 || drop.keepMillis() > Limits.MAX_DROPPED_TABLE_KEEP.toMillis()) {
+      throw BatonException.invalid(
+          "keepMillis=%d must be from 0 to %d",
+          drop.keepMillis(), Limits.MAX_DROPPED_TABLE_KEEP.toMillis());
+    }
+    if (drop.keepMillis() == 0) {
+      editor.purgeTable(drop.tableId());
+    } else {
+      long nowMillis = context.getTimeMillis();
+      editor.dropTable(drop.tableId(), new Table.Drop(nowMillis, nowMillis + drop.keepMillis()));
+    }
+  }
+
   private void acceptTime(String cluster, Responder responder) {
     int acceptanceCount = context.clock().createStamp().acceptanceCount();
     responder.respond(
@@ -123,9 +144,17 @@ final class ChangeRequest {
   }
 
   private void changeCatalog(
-      Responder responder, BiFunction<Catalog, DocumentUpdate, Catalog> change) {
-    changeDocument(
-        barrier.delayResponse(responder), List.of(Documents.CATALOG), Catalog.class, change);
+      Responder responder, BiConsumer<CatalogEditor, DocumentUpdate> change) {
+    guard.updateDocuments(
+        barrier.delayResponse(responder),
+        List.of(Documents.CATALOG),
+        batch -> {
+          CatalogEditor editor = batch.getCatalogEditor();
+          int editCount = editor.getEditCount();
+          change.accept(editor, batch.getUpdate());
+          return editor.getEditCount() > editCount;
+        },
+        ChangeBatch::getNextCatalog);
   }
 
   private void changeLinks(
@@ -147,18 +176,15 @@ final class ChangeRequest {
     guard.updateDocuments(
         responder,
         paths,
-        update -> {
-          T stored = update.get(path, type);
-          T next = change.apply(stored, update);
+        batch -> {
+          T stored = batch.getUpdate().get(path, type);
+          T next = change.apply(stored, batch.getUpdate());
           if (!next.equals(stored)) {
-            update.put(path, next);
+            batch.getUpdate().put(path, next);
           }
-          return () -> {
-            context.metadata().offer(next);
-            responder.respond(next);
-          };
+          return !next.equals(stored);
         },
-        update -> update.get(path, type));
+        batch -> batch.getUpdate().getLatest(path, type));
   }
 
   private void setFailoverPolicy(FailoverPolicy policy, Responder responder) {
@@ -172,9 +198,9 @@ final class ChangeRequest {
     guard.updateDocuments(
         responder,
         List.of(Documents.FAILOVER_POLICY),
-        update -> {
-          update.put(Documents.FAILOVER_POLICY, policy);
-          return () -> responder.respond(policy);
+        batch -> {
+          batch.getUpdate().put(Documents.FAILOVER_POLICY, policy);
+          return true;
         },
         _ -> policy);
   }

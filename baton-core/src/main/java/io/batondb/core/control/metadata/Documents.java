@@ -27,6 +27,7 @@ public final class Documents {
   public static final String RETIRED_LOADS = "retired-loads";
   public static final String LINKS = "links";
   public static final String ADMIN_CHANGES = "admin-changes";
+  public static final String ACTIONS = "actions";
   public static final String HISTORY = "history";
   public static final String LOSSES = "losses";
   public static final String RECOVERIES = "recoveries";
@@ -77,7 +78,10 @@ public final class Documents {
                 0,
                 false)),
         put(TOPOLOGY, 0, topology),
-        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of(), Release.CURRENT.maxLevel())),
+        put(
+            CATALOG,
+            0,
+            new Catalog(pairId, 1, 1, List.of(), Release.CURRENT.maxLevel(), List.of())),
         put(LINKS, 0, new InboundLinks(pairId, 1, List.of(), List.of())),
         put(FORMAT, 0, DocumentFormat.CURRENT));
   }

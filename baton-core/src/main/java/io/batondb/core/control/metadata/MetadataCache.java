@@ -307,7 +307,7 @@ public final class MetadataCache {
   /** Runs on the owner thread while writes wait, so it keeps the codecs of unchanged tables. */
   private void updateCodecs(Catalog catalog) {
     var codecs = new HashMap<Integer, RowCodec>();
-    for (Table table : catalog.tables()) {
+    for (Table table : catalog.listAllTables()) {
       RowCodec codec = codecsByTable.get(table.id());
       codecs.put(
           table.id(),
@@ -371,7 +371,10 @@ public final class MetadataCache {
               lossReportsByEpoch,
               recoveries,
               savedRoleVersion >= getRoles().version(),
-              findUnsavedTableIds());
+              findUnsavedTableIds(),
+              getCatalog().droppedTables().stream()
+                  .map(Table::id)
+                  .collect(Collectors.toUnmodifiableSet()));
     }
     return clusterView;
   }
@@ -492,7 +495,9 @@ public final class MetadataCache {
   /** Returns the loads that are not complete, except those of dropped tables. */
   public List<LoadRecord> getOpenLoads() {
     return loads.getOpenLoads().stream()
-        .filter(load -> codecsByTable.containsKey(load.tableId()))
+        .filter(load ->
+            codecsByTable.containsKey(load.tableId())
+                && !getClusterView().restorableTableIds().contains(load.tableId()))
         .toList();
   }
 

@@ -55,7 +55,8 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
             catalog.version() + SKIPPED_VERSION_COUNT,
             catalog.nextTableId() + SKIPPED_TABLE_ID_COUNT,
             catalog.tables(),
-            catalog.featureLevel());
+            catalog.featureLevel(),
+            catalog.droppedTables());
     return new CachedDocument(document.path(), next.version(), next).encode();
   }
 

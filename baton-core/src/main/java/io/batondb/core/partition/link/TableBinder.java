@@ -210,10 +210,13 @@ final class TableBinder {
 
   /**
    * Table ids are never reused, so even a stale catalog cannot mistake a new table for a dropped
-   * one.
+   * one. A table that can be restored keeps its binding until another one takes its name.
    */
   private static boolean isDropped(TableBinding binding, Catalog targetCatalog) {
     return binding.targetTableId() < targetCatalog.nextTableId()
-        && targetCatalog.findTable(binding.targetTableId()) == null;
+        && targetCatalog.findTable(binding.targetTableId()) == null
+        && (targetCatalog.findTable(binding.table()) != null
+            || targetCatalog.droppedTables().stream()
+                .noneMatch(table -> table.id() == binding.targetTableId()));
   }
 }

@@ -106,6 +106,7 @@ public final class ReadPath {
           ErrorCode.UNAVAILABLE,
           "this server does not have catalogVersion=" + request.catalogVersion() + " yet");
     }
+    context.getView().requireNotDropped(request.tableId());
     RowRange range = request.range();
     RowQuery query =
         createQuery(context.getView(), request.tableId(), range, request.limit(), false);

@@ -174,7 +174,8 @@ public final class SimulatedPair {
     } else if (document.path().equals(Documents.CATALOG)) {
       Catalog catalog = Json.decode(document.data(), Catalog.class);
       IntStream.range(1, catalog.nextTableId())
-          .filter(tableId -> catalog.tables().stream().noneMatch(table -> table.id() == tableId))
+          .filter(
+              tableId -> catalog.listAllTables().stream().noneMatch(table -> table.id() == tableId))
           .forEach(droppedTableIds::add);
     } else if (document.path().startsWith(Documents.LOSSES) && document.version() > 0) {
       LossReport stored = Json.decode(document.data(), LossReport.class);

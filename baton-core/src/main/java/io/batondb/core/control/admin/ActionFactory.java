@@ -1,0 +1,109 @@
+package io.batondb.core.control.admin;
+
+import io.batondb.protocol.DurationFormat;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.AdminAction;
+import io.batondb.protocol.cluster.RecoveryPlan;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import java.time.Duration;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the requests of one caller for the history, in the words of their commands. */
+record ActionFactory(long timeMillis, @Nullable String certificate) {
+
+  AdminAction describeChange(AdminRequest.Change change, IntFunction<String> getTableName) {
+    return switch (change) {
+      case AdminRequest.CreateTable create ->
+          createAction("table create", create.name(), create.schema().describe());
+      case AdminRequest.AddColumn add ->
+          createAction(
+              "table add-column",
+              getTableName.apply(add.tableId()),
+              add.column().name() + ":" + add.column().type());
+      case AdminRequest.PurgeTable purge ->
+          createAction(
+              "table purge", getTableName.apply(purge.tableId()), "tableId=" + purge.tableId());
+      case AdminRequest.DropTable drop ->
+          createAction(
+              "table drop",
+              getTableName.apply(drop.tableId()),
+              "tableId=%d, keep=%s"
+                  .formatted(
+                      drop.tableId(), DurationFormat.format(Duration.ofMillis(drop.keepMillis()))));
+      case AdminRequest.UndropTable undrop ->
+          createAction("table undrop", undrop.name(), "tableId=" + undrop.tableId());
+      case AdminRequest.CreateLink create ->
+          createAction(
+              "inbound create", create.link().name(), "targetSeeds=" + create.link().targetSeeds());
+      case AdminRequest.UpdateLink update ->
+          createAction(
+              update.paused() ? "inbound pause" : "inbound resume",
+              update.name(),
+              update.skipBeforeMicros() == null && update.acceptedTables().isEmpty()
+                  ? ""
+                  : "skipBeforeMicros=%s, acceptedTables=%s"
+                      .formatted(update.skipBeforeMicros(), update.acceptedTables()));
+      case AdminRequest.DropLink drop -> createAction("inbound drop", drop.name(), "");
+      case AdminRequest.AddServer add ->
+          createAction("node add", add.server().name(), "address=" + add.server().address());
+      case AdminRequest.DrainServer drain -> createAction("node drain", drain.name(), "");
+      case AdminRequest.RemoveServer remove ->
+          createAction("node remove", remove.name(), "poweredOff=" + remove.poweredOff());
+      case AdminRequest.SetServerAddress set ->
+          createAction("node set-address", set.name(), "address=" + set.address());
+      case AdminRequest.SetFailoverPolicy set ->
+          createAction("failover policy", "", set.policy().toString());
+      case AdminRequest.RecoverPartitions recover ->
+          createAction(
+              "recover",
+              recover.cluster(),
+              "source=%s, poweredOff=%s, allowEmpty=%s, partitions=%s"
+                  .formatted(
+                      recover.source(),
+                      recover.poweredOff(),
+                      recover.allowEmpty(),
+                      recover.partitions()));
+      case AdminRequest.AcceptTime accept -> createAction("accept-time", accept.cluster(), "");
+    };
+  }
+
+  /**
+   * Describes a request that has had {@code response}. Returns null if it has done nothing, or if
+   * its own transaction has recorded it.
+   */
+  @Nullable AdminAction describeResult(AdminRequest.Action request, Message response) {
+    if (response instanceof Failure
+        || response instanceof AdminRequest.ChangeVersion
+        || (response instanceof RecoveryPlan plan && !plan.started())
+        || (response instanceof AdminRequest.RoleStorePlan store && !store.restored())) {
+      return null;
+    }
+    return switch (request) {
+      case AdminRequest.GuardedChange guarded ->
+          guarded.change() instanceof AdminRequest.RecoverPartitions
+                  || guarded.change() instanceof AdminRequest.AcceptTime
+              ? describeChange(guarded.change(), String::valueOf)
+              : null;
+      case AdminRequest.StartTransition _, AdminRequest.CreateTable _ -> null;
+      case AdminRequest.AbortTransition abort -> createAction("abort", abort.transitionId(), "");
+      case AdminRequest.ResolveFork fork -> createAction("recover fork", fork.keptCluster(), "");
+      case AdminRequest.PromoteCluster promote ->
+          createAction(
+              "recover --promote",
+              promote.transition().target(),
+              "poweredOff=%s, allowEmpty=%s".formatted(promote.poweredOff(), promote.allowEmpty()));
+      case AdminRequest.RestoreRoleStore _ -> createAction("recover role-store", "", "");
+      case AdminRequest.CancelLoad cancel ->
+          createAction("loads cancel", cancel.loadId(), "tableId=" + cancel.tableId());
+      case AdminRequest.RepairLoads _ -> createAction("repair-time", "", "");
+      case AdminRequest.FinalizeUpgrade upgrade ->
+          createAction("upgrade finalize", "", "featureLevel=" + upgrade.level());
+    };
+  }
+
+  AdminAction createAction(String kind, String target, String detail) {
+    return new AdminAction(timeMillis, certificate, kind, target, detail);
+  }
+}

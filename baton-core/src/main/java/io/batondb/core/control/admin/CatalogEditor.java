@@ -1,0 +1,226 @@
+package io.batondb.core.control.admin;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Names;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the changes from a catalog to its next version. A change that has been made already does
+ * nothing, and so does one that throws.
+ */
+final class CatalogEditor {
+  private final Catalog stored;
+
+  /** Includes the dropped tables that can still be restored. */
+  private final Map<Integer, Table> tablesById = new TreeMap<>();
+
+  private final Map<String, Table> liveTablesByName = new HashMap<>();
+  private int nextTableId;
+  private int editCount;
+
+  /** The encoded size, within a few bytes; 0 until the first edit. */
+  private long byteCount;
+
+  CatalogEditor(Catalog stored) {
+    this.stored = stored;
+    nextTableId = stored.nextTableId();
+    stored.listAllTables().forEach(table -> tablesById.put(table.id(), table));
+    stored.tables().forEach(table -> liveTablesByName.put(table.name(), table));
+  }
+
+  int getEditCount() {
+    return editCount;
+  }
+
+  Catalog buildCatalog() {
+    return Catalog.ofAllTables(
+        stored.pairId(), getNextVersion(), nextTableId, tablesById.values(), stored.featureLevel());
+  }
+
+  private long getNextVersion() {
+    return stored.version() + 1;
+  }
+
+  /** Also finds a dropped table. */
+  @Nullable Table findTable(int tableId) {
+    return tablesById.get(tableId);
+  }
+
+  boolean hasLiveTable(String name) {
+    return liveTablesByName.containsKey(name);
+  }
+
+  void createTable(String name, TableSchema schema, long epoch, long maxTableCount) {
+    Names.validate("table", name);
+    var table = new Table(nextTableId, name, new RowCodec(schema).getSchema(), epoch);
+    Table existing = liveTablesByName.get(name);
+    if (existing != null) {
+      if (!existing.schema().equals(schema)) {
+        throw BatonException.conflict(
+            "table=%s exists with another schema: %s", name, existing.schema().describe());
+      }
+      return;
+    }
+    if (liveTablesByName.size() >= maxTableCount) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "table=%s would exceed maxTableCount=%d, which follows from the least heap per replica in the pair; drop a table, raise the heap or add servers"
+              .formatted(name, maxTableCount));
+    }
+    putTable(table);
+    nextTableId++;
+    while (tablesById.size() > maxTableCount) {
+      purgeOldestDroppedTable();
+    }
+  }
+
+  void addColumn(int tableId, Column column) {
+    Table table = getLiveTable(tableId);
+    TableSchema schema = table.schema();
+    if (schema.columns().contains(column)) {
+      return;
+    }
+    if (schema.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
+      throw BatonException.conflict(
+          "table=%s has column=%s with another type than %s",
+          table.name(), column.name(), column.type());
+    }
+    var codec =
+        new RowCodec(
+            new TableSchema(
+                Stream.concat(schema.columns().stream(), Stream.of(column)).toList(),
+                schema.partitionKey(),
+                schema.sortKey(),
+                schema.ttl(),
+                schema.ttlColumn()));
+    putTable(table.withSchema(codec.getSchema()));
+  }
+
+  /** Hides a live table, whose rows stay until {@code drop} says. */
+  void dropTable(int tableId, Table.Drop drop) {
+    Table table = tablesById.get(tableId);
+    if (table != null && table.drop() == null) {
+      // A full catalog must not prevent a drop, so this may exceed the limit by a few bytes.
+      replaceTable(table.id(), table.withState(table.name(), drop, getNextVersion()));
+    }
+  }
+
+  void purgeTable(int tableId) {
+    if (tablesById.containsKey(tableId)) {
+      replaceTable(tableId, null);
+    }
+  }
+
+  void purgeDroppedTable(int tableId) {
+    Table table = tablesById.get(tableId);
+    if (table != null && table.drop() == null) {
+      throw BatonException.conflict(
+          "tableId=%d has been restored as table=%s", tableId, table.name());
+    }
+    purgeTable(tableId);
+  }
+
+  void undropTable(int tableId, String name) {
+    Names.validate("table", name);
+    Table table = tablesById.get(tableId);
+    if (table == null) {
+      throw new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " has been purged");
+    }
+    Table namesake = liveTablesByName.get(name);
+    if (table.equals(namesake)) {
+      return;
+    }
+    if (table.drop() == null) {
+      throw BatonException.conflict(
+          "tableId=%d has been restored as table=%s", tableId, table.name());
+    }
+    if (namesake != null) {
+      throw BatonException.conflict(
+          "another table=%s exists; drop it first, or pass --as with another name", name);
+    }
+    putTable(table.withState(name, null, getNextVersion()));
+  }
+
+  private Table getLiveTable(int tableId) {
+    Table table = tablesById.get(tableId);
+    if (table == null || table.drop() != null) {
+      throw new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
+    }
+    return table;
+  }
+
+  /** Adds or replaces a live table. Dropped tables yield their space to it. */
+  private void putTable(Table table) {
+    long nextByteCount =
+        getByteCount() + countBytes(table) - countBytes(tablesById.get(table.id()));
+    if (nextByteCount > Limits.MAX_CATALOG_BYTES) {
+      long liveByteCount =
+          nextByteCount
+              - streamDroppedTables()
+                  .filter(dropped -> dropped.id() != table.id())
+                  .mapToLong(CatalogEditor::countBytes)
+                  .sum();
+      if (liveByteCount > Limits.MAX_CATALOG_BYTES) {
+        throw new BatonException(
+            ErrorCode.TOO_LARGE,
+            "the catalog would have %d bytes; the limit is %d"
+                .formatted(liveByteCount, Limits.MAX_CATALOG_BYTES));
+      }
+    }
+    replaceTable(table.id(), table);
+    while (byteCount > Limits.MAX_CATALOG_BYTES) {
+      purgeOldestDroppedTable();
+    }
+  }
+
+  private void purgeOldestDroppedTable() {
+    purgeTable(
+        streamDroppedTables()
+            .min(
+                Comparator.comparingLong(
+                    table -> Objects.requireNonNull(table.drop()).droppedAtMillis()))
+            .orElseThrow()
+            .id());
+  }
+
+  private Stream<Table> streamDroppedTables() {
+    return tablesById.values().stream().filter(table -> table.drop() != null);
+  }
+
+  private void replaceTable(int tableId, @Nullable Table next) {
+    Table previous = next == null ? tablesById.remove(tableId) : tablesById.put(tableId, next);
+    byteCount = getByteCount() + countBytes(next) - countBytes(previous);
+    if (previous != null && previous.drop() == null) {
+      liveTablesByName.remove(previous.name());
+    }
+    if (next != null && next.drop() == null) {
+      liveTablesByName.put(next.name(), next);
+    }
+    editCount++;
+  }
+
+  private long getByteCount() {
+    if (byteCount == 0) {
+      byteCount = Json.encode(stored).length;
+    }
+    return byteCount;
+  }
+
+  private static long countBytes(@Nullable Table table) {
+    return table == null ? 0 : Json.encode(table).length + 1;
+  }
+}
