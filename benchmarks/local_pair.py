@@ -18,7 +18,7 @@ COLUMNS = {"parcel": "text", "step": "bigint", "note": "text"}
 RETRY_TIMEOUT_SECONDS = 120
 MEBIBYTE = 1 << 20
 SERVER_GAUGES = re.compile(
-    r'^baton_(?:resource_used{.*resource="(\w+)".*}|(log_size_bytes|store_(?:size_bytes|segments|column_families))(?:{.*})?) (\S+)$',
+    r'^baton_(?:resource_used{.*resource="(\w+)".*}|(log_size_bytes|store_(?:size_bytes|segments|runs))(?:{.*})?) (\S+)$',
     re.MULTILINE,
 )
 

@@ -14,3 +14,8 @@ with the newer file that has their range tombstone. Adding disk space ends the s
 reserve the others stay, and the next attempt has that much less space. In [one rejoin](stream-starves-snapshots.md), the last partition no longer fitted.
 
 **Tests:** `BackgroundWorkTest#deletedHalfOfAFamily*` and `#discardedSnapshotBeside*`, both expected failures.
+
+## With runs
+
+Since [each partition owns its files](partition-files.md), a dropped table or a discarded snapshot frees its own files at once, and a shared file if the rest is small
+(`RunCompactionTest#discardedSnapshotBesideLiveRowsIsFreedAtTheReserve`). A run that is half deleted still needs the space of its other half: `#deletedHalfOfARunIsFreedAtTheReserve` is the expected failure.

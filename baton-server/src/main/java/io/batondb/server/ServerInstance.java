@@ -121,6 +121,7 @@ final class ServerInstance implements Disk {
             directory.getRowDirectory(),
             RowStoreSettings.forProcess()
                 .withDiskReserve(settings.diskReserveBytes())
+                .withErasureDelay(config.getErasureDelay().dividedBy(2))
                 .withStaggeredFlushes(ThreadLocalRandom.current()),
             scheduler,
             onFatal);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * key it keeps the mutation with the highest (version, position), so writes are idempotent and
  * commute.
  *
- * <p>It has no log of its own. After a crash it holds at least the writes that preceded the last
- * durable {@link #checkpointStates}, and possibly later ones.
+ * <p>It has no log of its own. After a crash it holds exactly the writes that preceded the last
+ * durable {@link #checkpointStates}.
  *
  * <p>All methods are called on the server's owner thread and never block. Callbacks run on that
  * thread, never inside the call that registered them. An I/O failure other than damaged rows ends

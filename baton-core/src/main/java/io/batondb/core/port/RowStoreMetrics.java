@@ -15,15 +15,15 @@ public record RowStoreMetrics(
    *
    * @param garbageBytes an estimate of the overwritten and deleted part of {@code sizeBytes}
    * @param compactionBudgetBytes the free space that compactions may use
-   * @param maxUnmergedFileCount the most files in level 0 of any column family
+   * @param maxWindowRunCount the most runs in one expiry window of one table and keyspace
    * @param viewCount the states of the files that reads and snapshots retain
    */
   public record Disk(
       long sizeBytes,
       long garbageBytes,
       long compactionBudgetBytes,
-      int familyCount,
-      int maxUnmergedFileCount,
+      int runCount,
+      int maxWindowRunCount,
       int viewCount) {
     public static final Disk NONE = new Disk(0, 0, 0, 0, 0, 0);
   }

@@ -29,12 +29,11 @@ final class RowStoreCollector {
         "store_compaction_budget_bytes",
         "The free space that compactions may use.",
         (double) disk.compactionBudgetBytes());
-    families.addGauge(
-        "store_column_families", "The shards and expiry windows.", disk.familyCount());
+    families.addGauge("store_runs", "The sorted runs of all tables and replicas.", disk.runCount());
     families.addGauge(
         "store_unmerged_files",
-        "The most files in level 0 of any column family.",
-        disk.maxUnmergedFileCount());
+        "The most sorted runs in one expiry window of one table and replica.",
+        disk.maxWindowRunCount());
     families.addGauge(
         "store_views",
         "The states of the files that reads and snapshots retain.",

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.storage.rows.FrameCodec.Compression;
 import io.batondb.storage.rows.MergePolicy.Merge;
 import io.batondb.storage.rows.RunCatalog.Edit;
@@ -17,9 +18,19 @@ final class CompactionPlanner {
   /** A merge of at least the inverse of this, in write buffers, gets a file of its own. */
   private static final int DEDICATED_FILES_PER_BUFFER = 4;
 
+  private static final int ERASURE_CHECKS_PER_DELAY = 64;
+
   private final RunCatalog catalog;
   private final MergePolicy policy;
   private final long bufferBytes;
+
+  /**
+   * A window is cleaned after half of this, and a file is freed of its replaced runs after a
+   * further quarter. The rest is for the compactions themselves.
+   */
+  private final long erasureDelayMillis;
+
+  private long erasureCheckedAtMillis;
 
   /** Merges that write one file, with one sync and one manifest. */
   final class Job {
@@ -66,7 +77,8 @@ final class CompactionPlanner {
               merge.inputs(),
               segment.retention,
               merge.collectsGarbage(),
-              merge.compression()));
+              merge.compression(),
+              System.currentTimeMillis()));
       rawBytes += mergedBytes;
       outputBytes += writtenBytes;
       full = dedicated || rawBytes >= bufferBytes;
@@ -74,14 +86,19 @@ final class CompactionPlanner {
     }
   }
 
-  CompactionPlanner(RunCatalog catalog, long bufferBytes) {
+  CompactionPlanner(RunCatalog catalog, RowStoreSettings settings) {
     this.catalog = catalog;
-    this.bufferBytes = bufferBytes;
+    bufferBytes = settings.bufferBytes();
+    erasureDelayMillis = settings.erasureDelay().toMillis();
     policy = new MergePolicy(bufferBytes);
   }
 
   /** Returns the edits that drop expired windows, and the removals that all runs have applied. */
   List<Edit> findObsoleteRuns() {
+    if (hasAge(erasureCheckedAtMillis, erasureDelayMillis / ERASURE_CHECKS_PER_DELAY)) {
+      erasureCheckedAtMillis = System.currentTimeMillis();
+      catalog.getUnplannedSegments().addAll(catalog.getSegments());
+    }
     List<Edit> edits = new ArrayList<>();
     for (SegmentRuns segment : catalog.getUnplannedSegments()) {
       List<Run> obsoleteRuns =
@@ -130,9 +147,11 @@ final class CompactionPlanner {
         continue;
       }
       if (segment.getGarbageShare(window.getFirst()) > MergePolicy.MAX_GARBAGE_SHARE
-          && window.size() <= MergePolicy.MAX_MERGE_WIDTH
-          && window.stream().noneMatch(run -> run.compacting)) {
-        planned &= job.addMerge(segment, new Merge(window, true, Compression.ZSTD));
+          || window.stream().anyMatch(run -> isErasureDue(segment, run.getLabel()))) {
+        if (window.size() <= MergePolicy.MAX_MERGE_WIDTH
+            && window.stream().noneMatch(run -> run.compacting)) {
+          planned &= job.addMerge(segment, new Merge(window, true, Compression.ZSTD));
+        }
       }
       Merge merge = policy.findMerge(window, segment.retention);
       planned &= merge == null || job.addMerge(segment, merge);
@@ -140,11 +159,34 @@ final class CompactionPlanner {
     return planned;
   }
 
+  private boolean isErasureDue(SegmentRuns segment, RunDescriptor.Label label) {
+    return !label.removals()
+        && hasAge(label.cleanedAtMillis(), erasureDelayMillis / 2)
+        && (label.cleanedSequence() < segment.deleteSequence
+            || (segment.retention.rule() != null && label.windowEndMicros() == ExpiryRule.NEVER)
+            || WindowWriter.hasBegunToExpire(label, segment.retention));
+  }
+
+  /**
+   * Returns whether {@code timeMillis} is {@code ageMillis} ago, or from a clock that was ahead.
+   */
+  private static boolean hasAge(long timeMillis, long ageMillis) {
+    return Math.abs(System.currentTimeMillis() - timeMillis) >= ageMillis;
+  }
+
+  private boolean isSparse(RunFile file) {
+    return file.liveBytes > 0
+        && file.liveBytes < file.sizeBytes
+        && (file.isDamaged()
+            || file.liveBytes < MIN_LIVE_SHARE * file.sizeBytes
+            || hasAge(file.createdAtMillis, erasureDelayMillis / 4));
+  }
+
   /** Moves the runs that would keep a mostly replaced file on the disk. */
   private void planEvacuations(Job job) {
     Set<RunFile> sparseFiles =
         catalog.getFiles().listOpenFiles().stream()
-            .filter(file -> file.liveBytes > 0 && file.liveBytes < MIN_LIVE_SHARE * file.sizeBytes)
+            .filter(this::isSparse)
             .collect(Collectors.toSet());
     if (sparseFiles.isEmpty()) {
       return;

@@ -20,7 +20,8 @@ record CompactionTask(
     List<Run> inputs,
     Retention retention,
     boolean collectsGarbage,
-    Compression compression) {
+    Compression compression,
+    long plannedAtMillis) {
   /** The segment has been deleted, or the store is closing. */
   static final class CancelledException extends IOException {
     private static final long serialVersionUID = 1;
@@ -33,12 +34,18 @@ record CompactionTask(
   /** Returns the runs that replace the inputs. */
   List<Run> writeRuns(RunWriter writer, BooleanSupplier isStopped) throws IOException {
     Label first = inputs.getFirst().getLabel();
+    long sequence =
+        findMax(first.removals() ? inputs : view.runs(), run -> run.getLabel().sequence());
     var label =
         new Label(
-            findMax(first.removals() ? inputs : view.runs(), run -> run.getLabel().sequence()),
+            sequence,
             first.windowEndMicros(),
             first.removals(),
-            findMax(inputs, run -> run.getLabel().flushTimeMicros()));
+            findMax(inputs, run -> run.getLabel().flushTimeMicros()),
+            collectsGarbage ? sequence : findMin(inputs, run -> run.getLabel().cleanedSequence()),
+            collectsGarbage
+                ? plannedAtMillis
+                : findMin(inputs, run -> run.getLabel().cleanedAtMillis()));
     long nowMicros =
         Math.max(retention.timeMicros(), findMax(inputs, run -> run.getDescriptor().maxVersion()));
     return new WindowWriter(writer, compression, retention, nowMicros)
@@ -47,6 +54,10 @@ record CompactionTask(
 
   private static long findMax(List<Run> runs, ToLongFunction<Run> getValue) {
     return runs.stream().mapToLong(getValue).max().orElseThrow();
+  }
+
+  private static long findMin(List<Run> runs, ToLongFunction<Run> getValue) {
+    return runs.stream().mapToLong(getValue).min().orElseThrow();
   }
 
   private WindowWriter.RowSource openRows(BooleanSupplier isStopped) {

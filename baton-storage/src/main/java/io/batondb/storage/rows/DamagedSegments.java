@@ -17,7 +17,10 @@ final class DamagedSegments {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedSegments.class);
   private static final String MARKER_PREFIX = "damaged-segment-";
 
-  /** Starts the marker of a segment that may still have rows which {@code removeKeys} removed. */
+  /**
+   * Format version 2 started with this the marker of a segment that may still have rows which
+   * {@code removeKeys} removed.
+   */
   private static final String FAILED_REMOVAL = "failed removal: ";
 
   private final Path directory;
@@ -58,14 +61,6 @@ final class DamagedSegments {
   synchronized void addSegment(long segmentId, Exception cause) throws IOException {
     if (segmentIds.add(segmentId)) {
       writeMarker(segmentId, String.valueOf(cause.getMessage()));
-    }
-  }
-
-  /** Like {@link #addSegment}, for a segment whose files could not take the removal of keys. */
-  synchronized void addFailedRemoval(long segmentId, Exception cause) throws IOException {
-    segmentIds.add(segmentId);
-    if (failedRemovalIds.add(segmentId)) {
-      writeMarker(segmentId, FAILED_REMOVAL + cause.getMessage());
     }
   }
 

@@ -28,7 +28,7 @@ final class FlushPipeline {
    */
   private static final double CHECKPOINT_JITTER = 0.125;
 
-  private final FileEngine engine;
+  private final RunEngine engine;
   private final ChunkPool chunkPool;
   private final long bufferBytes;
 
@@ -61,7 +61,7 @@ final class FlushPipeline {
     long memoryBytes;
   }
 
-  FlushPipeline(FileEngine engine, Workers workers, long bufferBytes) {
+  FlushPipeline(RunEngine engine, Workers workers, long bufferBytes) {
     this.engine = engine;
     this.bufferBytes = bufferBytes;
     checkpointDueBytes = chooseCheckpointDueBytes();
@@ -71,7 +71,7 @@ final class FlushPipeline {
   }
 
   /** Returns the view that has exactly the rows that have left the buffers of {@code segmentId}. */
-  Shared<? extends SegmentView> getView(long segmentId) {
+  Shared<RunView> getView(long segmentId) {
     return engine.getView(segmentId);
   }
 
@@ -81,10 +81,12 @@ final class FlushPipeline {
    */
   void appendBatch(WriteBuffer buffer, RowBatch batch, boolean removal) {
     RowArena arena = buffer.getArena();
+    boolean hasDeletes = removal;
     long previousBytes = countBytes(arena);
     int rowIndex = 0;
     for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); rowIndex++) {
       byte kind = reader.isDelete() ? RowFormat.KIND_TOMBSTONE : RowFormat.KIND_PUT;
+      hasDeletes |= reader.isDelete();
       arena.appendRow(
           batch.tableId(),
           batch.rows().data(),
@@ -92,6 +94,9 @@ final class FlushPipeline {
           reader.getVersion(batch.version()),
           batch.getPosition(rowIndex),
           removal ? RowFormat.KIND_REMOVAL : kind);
+    }
+    if (hasDeletes) {
+      buffer.recordDelete(batch.tableId());
     }
     long addedBytes = arena.getMemoryBytes() - previousBytes;
     getFlush(buffer.getFlushNumber()).memoryBytes += addedBytes;

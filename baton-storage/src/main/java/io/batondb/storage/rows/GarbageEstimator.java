@@ -89,8 +89,7 @@ final class GarbageEstimator {
 
   /** A window whose rows have begun to expire is soon dropped unread. */
   private static boolean isWorthRewriting(RunDescriptor.Label label, Retention retention) {
-    long windowMicros = WindowWriter.getTtlMicros(retention) / WindowWriter.WINDOWS_PER_TTL;
-    return !label.removals() && !retention.isForgotten(label.windowEndMicros() - windowMicros);
+    return !label.removals() && !WindowWriter.hasBegunToExpire(label, retention);
   }
 
   private @Nullable SegmentRuns findMostChangedSegment() {

@@ -38,7 +38,7 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
    */
   private static final int MAX_TRACKED_KEY_BYTES = 20 << 10;
 
-  private final FileEngine engine;
+  private final RunEngine engine;
   private final Workers workers;
   private final StoreMetadata recovered;
   private final FlushPipeline pipeline;
@@ -50,7 +50,12 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
   private boolean checkpointInProgress;
   private long checkpointCount;
 
-  private LocalRowStore(FileEngine engine, Workers workers, RowStoreSettings settings) {
+  /** Lets tests replace the file system. */
+  interface DirectoryOpener {
+    RunDirectory openDirectory(Path directory) throws IOException;
+  }
+
+  private LocalRowStore(RunEngine engine, Workers workers, RowStoreSettings settings) {
     this.engine = engine;
     this.workers = workers;
     recovered = engine.getRecoveredMetadata();
@@ -100,13 +105,13 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
   public static LocalRowStore open(
       Path directory, RowStoreSettings settings, Executor owner, Consumer<Throwable> onFatal)
       throws IOException {
-    return open(directory, settings, FamilyEngine::open, owner, onFatal);
+    return open(directory, settings, LocalRunDirectory::new, owner, onFatal);
   }
 
   static LocalRowStore open(
       Path directory,
       RowStoreSettings settings,
-      FileEngine.Opener opener,
+      DirectoryOpener opener,
       Executor owner,
       Consumer<Throwable> onFatal)
       throws IOException {
@@ -114,7 +119,9 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
     storeDirectory.prepareForOpen();
     var workers = new Workers(owner, onFatal, storeDirectory);
     return new LocalRowStore(
-        opener.openEngine(storeDirectory, settings, workers), workers, settings);
+        RunEngine.open(storeDirectory, opener.openDirectory(directory), settings, workers),
+        workers,
+        settings);
   }
 
   @Override

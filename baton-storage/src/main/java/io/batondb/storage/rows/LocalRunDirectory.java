@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** A directory of the local file system, which is locked until it is closed. */
 final class LocalRunDirectory implements RunDirectory {
-  private static final String LOCK_FILE = "lock";
+  private static final String LOCK_FILE = "runs.lock";
 
   /** The JDK copies each transfer through a native buffer, and keeps that for the thread's life. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;

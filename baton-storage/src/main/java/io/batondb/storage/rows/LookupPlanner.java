@@ -30,7 +30,7 @@ final class LookupPlanner {
 
   private final ReadQueue lookups;
   private final ReadQueue scans;
-  private final LongFunction<Shared<? extends SegmentView>> getView;
+  private final LongFunction<Shared<RunView>> getView;
   private final long maxKeyCount;
 
   /** The least recently used first. */
@@ -48,9 +48,6 @@ final class LookupPlanner {
     private final long hash;
     private final EmptyRanges ranges = new EmptyRanges();
 
-    /** The look-ups that wait for the search. The partitions limit their reads in progress. */
-    private final List<Runnable> deferredLookups = new ArrayList<>();
-
     /** The ranges are empty under this rule, from this time on. */
     private Retention retention;
 
@@ -65,10 +62,7 @@ final class LookupPlanner {
   }
 
   LookupPlanner(
-      ReadQueue lookups,
-      ReadQueue scans,
-      LongFunction<Shared<? extends SegmentView>> getView,
-      long maxKeyCount) {
+      ReadQueue lookups, ReadQueue scans, LongFunction<Shared<RunView>> getView, long maxKeyCount) {
     this.lookups = lookups;
     this.scans = scans;
     this.getView = getView;
@@ -102,28 +96,25 @@ final class LookupPlanner {
   }
 
   void submitLookup(Lookup lookup) {
-    submitLookup(lookup, 1, false);
+    submitLookup(lookup, 1);
   }
 
-  /** With {@code deferred}, the look-up has waited for a search, and passes whatever is left. */
-  private void submitLookup(Lookup lookup, int attempt, boolean deferred) {
+  private void submitLookup(Lookup lookup, int attempt) {
     TrackedKey key = attempt < MAX_ATTEMPTS ? findUsableKey(lookup, attempt == 1) : null;
     EmptyRanges.Version version = key == null ? null : key.ranges.getVersion();
     var plan =
         new PageReader.Plan(
-            version == null ? List.of() : version.intervals(),
-            key != null && key.searching,
-            !deferred);
+            version == null ? List.of() : version.intervals(), key != null && key.searching);
     submitRead(
-        deferred ? scans : lookups,
+        lookups,
         lookup.segment(),
         lookup.query(),
         plan,
         result -> {
           if (key != null && version != null && (key.evicted || !key.ranges.isValid(version))) {
-            repeatLookup(lookup, attempt, deferred);
+            repeatLookup(lookup, attempt);
           } else {
-            completeLookup(lookup, attempt, result);
+            completeLookup(lookup, result);
           }
         },
         lookup.onDamaged());
@@ -133,7 +124,7 @@ final class LookupPlanner {
    * The store may have reclaimed a tombstone since the first attempt, so the look-up must hide the
    * lower versions that have expired with it.
    */
-  private void repeatLookup(Lookup lookup, int previousAttempt, boolean deferred) {
+  private void repeatLookup(Lookup lookup, int previousAttempt) {
     Retention reclaimable = lookup.segment().get().getRetention();
     RowQuery query = lookup.query();
     if (reclaimable.timeMicros() > query.retention().timeMicros()
@@ -142,8 +133,7 @@ final class LookupPlanner {
     }
     submitLookup(
         new Lookup(lookup.segment(), query, lookup.onRead(), lookup.onDamaged()),
-        previousAttempt + 1,
-        deferred);
+        previousAttempt + 1);
   }
 
   /** With {@code latest}, the look-up is new, so an earlier time means that time was repaired. */
@@ -181,7 +171,7 @@ final class LookupPlanner {
         key.segment.getTableId(), (_, count) -> count == 1 ? null : count - 1);
   }
 
-  private void completeLookup(Lookup lookup, int attempt, PageReader.Result result) {
+  private void completeLookup(Lookup lookup, PageReader.Result result) {
     if (result.slowRange() != null) {
       TrackedKey key = getOrTrackKey(lookup);
       if (!key.searching) {
@@ -190,13 +180,8 @@ final class LookupPlanner {
         }
         searchNextRow(key, lookup.segment(), result.slowRange());
       }
-      if (result.page() == null) {
-        key.deferredLookups.add(() -> repeatLookup(lookup, attempt, true));
-      }
     }
-    if (result.page() != null) {
-      lookup.onRead().accept(result.page());
-    }
+    lookup.onRead().accept(result.page());
   }
 
   private TrackedKey getOrTrackKey(Lookup lookup) {
@@ -222,9 +207,9 @@ final class LookupPlanner {
         scans,
         segment,
         new RowQuery(key.segment.getTableId(), range, 1, false, key.retention),
-        new PageReader.Plan(key.ranges.getVersion().intervals(), false, false),
+        new PageReader.Plan(key.ranges.getVersion().intervals(), false),
         result -> {
-          RowPage page = result.getPage();
+          RowPage page = result.page();
           RowBlock.Reader row = page.rows().createReader();
           boolean found = row.advance();
           byte[] lastKey = found ? row.copyKey() : page.lastKey();
@@ -237,19 +222,12 @@ final class LookupPlanner {
           }
           KeyInterval.from(range).subtractAll(excluded).forEach(key.ranges::addRange);
           if (found || lastKey == null || key.evicted) {
-            endSearch(key);
+            key.searching = false;
           } else {
             searchNextRow(key, segment, range.resumeAfter(lastKey));
           }
         },
-        () -> endSearch(key));
-  }
-
-  /** The search's read still retains the segment for the deferred look-ups. */
-  private static void endSearch(TrackedKey key) {
-    key.searching = false;
-    key.deferredLookups.forEach(Runnable::run);
-    key.deferredLookups.clear();
+        () -> key.searching = false);
   }
 
   private void submitRead(

@@ -11,9 +11,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
@@ -23,9 +21,11 @@ import java.util.zip.CheckedOutputStream;
  * rename, so it is never torn, and any damage to it is certain.
  *
  * @param openCount how often the store has been opened; the upper half of new segment ids
- * @param runsBySegment includes the runs of {@link StateSegment#ID}
+ * @param migrating whether a {@link LegacyStore} in the same directory has more rows
+ * @param segmentRuns includes {@link StateSegment#ID}
  */
-record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>> runsBySegment) {
+record Manifest(
+    int openCount, boolean migrating, List<SegmentEntry> segments, List<SegmentRuns> segmentRuns) {
   static final String FILE_NAME = "manifest";
   static final int FORMAT_VERSION = 3;
 
@@ -37,20 +37,25 @@ record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>>
     var input =
         new DataInputStream(
             new ByteArrayInputStream(readVerifiedBytes(files.getDirectory(), path)));
-    int formatVersion = input.readInt();
-    if (formatVersion != FORMAT_VERSION) {
-      throw new IOException(
-          "the row store in directory=%s has formatVersion=%d, expected %d; run the release that wrote it"
-              .formatted(path, formatVersion, FORMAT_VERSION));
-    }
-    var manifest = new Manifest(input.readInt(), new ArrayList<>(), new HashMap<>());
-    manifest.runsBySegment.put(StateSegment.ID, readRuns(input, files));
+    requireFormatVersion(path, input.readInt(), FORMAT_VERSION);
+    var manifest =
+        new Manifest(input.readInt(), input.readBoolean(), new ArrayList<>(), new ArrayList<>());
+    manifest.segmentRuns.add(readRuns(StateSegment.ID, input, files));
     for (int count = input.readInt(); count > 0; count--) {
       var entry = new SegmentEntry(input.readInt(), input.readInt(), input.readLong());
       manifest.segments.add(entry);
-      manifest.runsBySegment.put(entry.segmentId(), readRuns(input, files));
+      manifest.segmentRuns.add(readRuns(entry.segmentId(), input, files));
     }
     return manifest;
+  }
+
+  static void requireFormatVersion(Path path, int formatVersion, int expectedVersion)
+      throws IOException {
+    if (formatVersion != expectedVersion) {
+      throw new IOException(
+          "the row store in directory=%s has formatVersion=%d, expected %d; run the release that wrote it"
+              .formatted(path, formatVersion, expectedVersion));
+    }
   }
 
   private static byte[] readVerifiedBytes(RunDirectory directory, Path path) throws IOException {
@@ -68,14 +73,18 @@ record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>>
     }
   }
 
-  private static List<Run> readRuns(DataInputStream input, RunFiles files) throws IOException {
+  private static SegmentRuns readRuns(long segmentId, DataInputStream input, RunFiles files)
+      throws IOException {
+    var segment = new SegmentRuns(segmentId);
+    segment.deleteSequence = input.readLong();
     List<Run> runs = new ArrayList<>();
     for (int count = input.readInt(); count > 0; count--) {
       runs.add(
           new Run(
               RunDescriptor.readFrom(input), files.openFile(input.readLong()), input.readLong()));
     }
-    return List.copyOf(runs);
+    segment.runs = List.copyOf(runs);
+    return segment;
   }
 
   /** Replaces the manifest durably. The bytes of all runs must be durable already. */
@@ -83,8 +92,9 @@ record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>>
       RunDirectory directory,
       FullDiskRetry retry,
       int openCount,
+      boolean migrating,
       List<SegmentEntry> segments,
-      LongFunction<List<Run>> getRuns)
+      LongFunction<SegmentRuns> getRuns)
       throws IOException {
     try (RunDirectory.OpenFile file =
         retry.runOperation(TEMPORARY_NAME, () -> directory.createFile(TEMPORARY_NAME))) {
@@ -95,6 +105,7 @@ record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>>
                   new CheckedOutputStream(new FileOutput(file, retry), checksum), BUFFER_BYTES));
       output.writeInt(FORMAT_VERSION);
       output.writeInt(openCount);
+      output.writeBoolean(migrating);
       writeRuns(output, getRuns.apply(StateSegment.ID));
       output.writeInt(segments.size());
       for (SegmentEntry entry : segments) {
@@ -114,9 +125,10 @@ record Manifest(int openCount, List<SegmentEntry> segments, Map<Long, List<Run>>
     directory.sync();
   }
 
-  private static void writeRuns(DataOutputStream output, List<Run> runs) throws IOException {
-    output.writeInt(runs.size());
-    for (Run run : runs) {
+  private static void writeRuns(DataOutputStream output, SegmentRuns segment) throws IOException {
+    output.writeLong(segment.deleteSequence);
+    output.writeInt(segment.runs.size());
+    for (Run run : segment.runs) {
       run.getDescriptor().writeTo(output);
       output.writeLong(run.getFile().getNumber());
       output.writeLong(run.getFileOffset());

@@ -19,8 +19,7 @@ record MergePolicy(long bufferBytes) {
   /** Bounds the memory of a merge. */
   static final int MAX_MERGE_WIDTH = 64;
 
-  private static final double GROWTH_FACTOR =
-      Double.parseDouble(System.getProperty("growth", "12"));
+  private static final double GROWTH_FACTOR = 12;
 
   /** Tiny runs cost more heap and probes than rewrites, as with thousands of segments. */
   private static final double TINY_GROWTH_FACTOR = 4;

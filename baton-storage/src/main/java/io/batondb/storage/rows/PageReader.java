@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 
 /** Merges a segment's files and buffers into one page. It runs on a reader thread. */
 final class PageReader {
@@ -36,70 +34,52 @@ final class PageReader {
   private final boolean reverse;
 
   private final RowQuery query;
-  private final RowSources sources;
-  private final RowSources.Mode mode;
+  private final RunView files;
+
+  /** They are selected once, so that all intervals of the read see the same writes. */
+  private final List<SortedRows> bufferedRows = new ArrayList<>();
+
   private final Iterator<KeyInterval> intervals;
+  private RunView.@Nullable Cursor fileCursor;
   private byte @Nullable [] lastReturnedKey;
 
   /**
    * @param emptyRanges intervals of the partition key that have no visible row
    * @param shortPage whether the page ends after few skipped rows, because a search is passing them
-   * @param deferrable whether the read gives up at a long run of keys that a sweep has deleted
    */
-  record Plan(List<KeyInterval> emptyRanges, boolean shortPage, boolean deferrable) {
-    static final Plan DEFAULT = new Plan(List.of(), false, false);
+  record Plan(List<KeyInterval> emptyRanges, boolean shortPage) {
+    static final Plan DEFAULT = new Plan(List.of(), false);
   }
 
   /**
-   * @param page null if the read has given up; {@code slowRange} is then set
    * @param slowRange the rest of the query's range, if that starts with a long run without a row
    */
-  record Result(@Nullable RowPage page, @Nullable RowRange slowRange) {
-    /** Returns the page of a read that was not deferrable. */
-    RowPage getPage() {
-      return Objects.requireNonNull(page);
-    }
-  }
+  record Result(RowPage page, @Nullable RowRange slowRange) {}
 
-  PageReader(ReadQueue.Read read, KeyInterval interval, RowSources sources, RowSources.Mode mode) {
-    this.sources = sources;
-    this.mode = mode;
+  PageReader(ReadQueue.Read read, KeyInterval interval) {
     query = read.query();
     reverse = query.range().reverse();
-
+    files = read.files().get();
+    for (Shared<WriteBuffer> buffer : read.buffers()) {
+      buffer.get().selectRows(interval, bufferedRows);
+    }
     List<KeyInterval> emptyRanges = read.plan().emptyRanges();
     intervals =
-        (emptyRanges.isEmpty() && mode == RowSources.Mode.POOLED
-                ? List.of(interval)
-                : interval.subtractAll(emptyRanges))
-            .iterator();
+        (emptyRanges.isEmpty() ? List.of(interval) : interval.subtractAll(emptyRanges)).iterator();
   }
 
-  static Result readPage(ReadQueue.Read read) throws IOException, RocksDBException {
-    return readPage(
-        read,
-        read.plan().emptyRanges().isEmpty() ? RowSources.Mode.POOLED : RowSources.Mode.BOUNDED);
+  static Result readPage(ReadQueue.Read read) throws IOException {
+    var reader = new PageReader(read, KeyInterval.from(read.query().range()));
+    Result result =
+        reader.collectRows(read.plan().shortPage() ? SHORT_PAGE_SKIPPED_ROWS : MAX_SKIPPED_ROWS);
+    reader.releaseFileCursor();
+    return result;
   }
 
-  private static Result readPage(ReadQueue.Read read, RowSources.Mode mode)
-      throws IOException, RocksDBException {
-    KeyInterval interval = KeyInterval.from(read.query().range());
-    try (var sources = new RowSources(read, interval)) {
-      var reader = new PageReader(read, interval, sources, mode);
-      try {
-        return reader.collectRows(
-            read.plan().shortPage() ? SHORT_PAGE_SKIPPED_ROWS : MAX_SKIPPED_ROWS);
-      } catch (RocksDBException failure) {
-        if (mode == RowSources.Mode.UNLIMITED || !ScanCursor.isSkipLimit(failure)) {
-          sources.checkIterators();
-          throw failure;
-        }
-        if (read.plan().deferrable()) {
-          return new Result(null, reader.getRemainingRange());
-        }
-      }
+  private void releaseFileCursor() {
+    if (fileCursor != null) {
+      fileCursor.releaseBuffers();
     }
-    return readPage(read, RowSources.Mode.UNLIMITED);
   }
 
   private RowRange getRemainingRange() {
@@ -110,7 +90,7 @@ final class PageReader {
    * With tombstones, absent rows never end a page: how many are still stored differs between
    * replicas.
    */
-  private Result collectRows(int maxSkippedRows) throws IOException, RocksDBException {
+  private Result collectRows(int maxSkippedRows) throws IOException {
     var page = new RowBlock.Builder();
     List<Long> positions =
         query.minPosition() == RowQuery.NO_POSITIONS ? List.of() : new ArrayList<>();
@@ -152,7 +132,7 @@ final class PageReader {
   }
 
   /** Returns the winning mutation of the next key that has one. It is valid until the next call. */
-  @Nullable StoredRow findNextRow() throws IOException, RocksDBException {
+  @Nullable StoredRow findNextRow() throws IOException {
     while (moveToNextKey()) {
       StoredRow winner = null;
       for (RowCursor cursor : currentCursors) {
@@ -167,7 +147,7 @@ final class PageReader {
     return null;
   }
 
-  private boolean moveToNextKey() throws IOException, RocksDBException {
+  private boolean moveToNextKey() throws IOException {
     for (RowCursor cursor : currentCursors) {
       if (!cursor.advance()) {
         cursors.remove(cursor);
@@ -175,10 +155,12 @@ final class PageReader {
     }
     currentCursors.clear();
     while (cursors.isEmpty() && intervals.hasNext()) {
-      for (RowCursor cursor : sources.openCursors(intervals.next(), mode)) {
-        if (cursor.advance()) {
-          cursors.add(cursor);
-        }
+      KeyInterval interval = intervals.next();
+      releaseFileCursor();
+      fileCursor = files.openCursor(interval, query.retention());
+      addCursor(fileCursor);
+      for (SortedRows rows : bufferedRows) {
+        addCursor(rows.openCursor(query.tableId(), interval));
       }
     }
     for (RowCursor cursor : cursors) {
@@ -194,5 +176,11 @@ final class PageReader {
       currentCursors.add(cursor);
     }
     return !currentCursors.isEmpty();
+  }
+
+  private void addCursor(RowCursor cursor) throws IOException {
+    if (cursor.advance()) {
+      cursors.add(cursor);
+    }
   }
 }

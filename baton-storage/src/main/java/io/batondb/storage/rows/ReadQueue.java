@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.rocksdb.RocksDBException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,6 @@ final class ReadQueue {
   private static final int MAX_UNDELIVERED_BYTES = 8 << 20;
 
   private static final long STOP_POLL_MILLIS = 100;
-  private static final PageReader.Result FAILED_READ = new PageReader.Result(null, null);
 
   private final Semaphore deliverableBytes = new Semaphore(MAX_UNDELIVERED_BYTES);
   private final Workers workers;
@@ -42,7 +41,7 @@ final class ReadQueue {
    */
   record Read(
       Shared<Segment> segment,
-      Shared<? extends SegmentView> files,
+      Shared<RunView> files,
       List<Shared<WriteBuffer>> buffers,
       RowQuery query,
       PageReader.Plan plan,
@@ -50,7 +49,7 @@ final class ReadQueue {
       Runnable onDamaged) {
     Read(
         Shared<Segment> segment,
-        Shared<? extends SegmentView> files,
+        Shared<RunView> files,
         List<Shared<WriteBuffer>> buffers,
         RowQuery query,
         Consumer<RowPage> onRead,
@@ -61,7 +60,7 @@ final class ReadQueue {
           buffers,
           query,
           PageReader.Plan.DEFAULT,
-          result -> onRead.accept(result.getPage()),
+          result -> onRead.accept(result.page()),
           onDamaged);
     }
   }
@@ -111,14 +110,13 @@ final class ReadQueue {
     pool.submitBatch(List.of(read), _ -> task.run());
   }
 
-  private void readPages(List<Read> reads)
-      throws IOException, RocksDBException, InterruptedException {
-    List<PageReader.Result> pages = new ArrayList<>(reads.size());
+  private void readPages(List<Read> reads) throws IOException, InterruptedException {
+    List<PageReader.@Nullable Result> pages = new ArrayList<>(reads.size());
     int byteCount = 0;
     for (int end = 1; end <= reads.size(); end++) {
-      pages.add(readPage(reads.get(end - 1)));
-      RowPage page = pages.getLast().page();
-      byteCount += page == null ? 0 : page.rows().length();
+      PageReader.Result result = readPage(reads.get(end - 1));
+      pages.add(result);
+      byteCount += result == null ? 0 : result.page().rows().length();
       if (byteCount >= Limits.MAX_PAGE_BYTES || end == reads.size()) {
         deliverPages(reads.subList(end - pages.size(), end), pages, byteCount);
         pages = new ArrayList<>(reads.size() - end);
@@ -127,27 +125,21 @@ final class ReadQueue {
     }
   }
 
-  /** The page of a damaged segment is never delivered. */
-  private PageReader.Result readPage(Read read) throws IOException, RocksDBException {
+  /** Returns null if the read has failed. The page of a damaged segment is never delivered. */
+  private PageReader.@Nullable Result readPage(Read read) throws IOException {
     long segmentId = read.segment().get().getId();
     try {
       return PageReader.readPage(read);
-    } catch (RocksDBException failure) {
-      if (!StoreDirectory.isDamage(failure)) {
-        throw failure;
-      }
-      damagedSegments.addSegment(segmentId, failure);
     } catch (DamagedRunException failure) {
       damagedSegments.addSegment(segmentId, failure);
     } catch (RuntimeException failure) {
       logFailure(read, failure);
     }
-    return FAILED_READ;
+    return null;
   }
 
   /** After a failed removal or a failure of the read, the rest of the range is a gap. */
-  private SalvagePage salvagePage(Read read, SalvageQuery salvage)
-      throws IOException, RocksDBException {
+  private SalvagePage salvagePage(Read read, SalvageQuery salvage) throws IOException {
     try {
       if (!damagedSegments.hasFailedRemoval(read.segment().get().getId())) {
         return new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
@@ -163,7 +155,8 @@ final class ReadQueue {
     LOGGER.error("a read of tableId={} has failed", read.query().tableId(), failure);
   }
 
-  private void deliverPages(List<Read> reads, List<PageReader.Result> pages, int byteCount)
+  private void deliverPages(
+      List<Read> reads, List<PageReader.@Nullable Result> pages, int byteCount)
       throws InterruptedException {
     while (!deliverableBytes.tryAcquire(byteCount, STOP_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       if (workers.isStopped()) {
@@ -177,10 +170,11 @@ final class ReadQueue {
         boolean damaged = damagedSegments.contains(read.segment().get().getId());
         read.buffers().forEach(Shared::release);
         read.files().release();
-        if (damaged || pages.get(index).equals(FAILED_READ)) {
+        PageReader.Result result = pages.get(index);
+        if (damaged || result == null) {
           read.onDamaged().run();
         } else {
-          read.onRead().accept(pages.get(index));
+          read.onRead().accept(result);
         }
         // The callback may submit another read of a segment that has been dropped.
         read.segment().release();

@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import java.io.IOException;
-import org.rocksdb.RocksDBException;
 
 /**
  * Iterates over the rows of one source that lie in a {@link KeyInterval}, one per key. It starts
@@ -9,7 +8,7 @@ import org.rocksdb.RocksDBException;
  */
 interface RowCursor {
   /** Moves to the next row, and returns false if there is none. */
-  boolean advance() throws IOException, RocksDBException;
+  boolean advance() throws IOException;
 
   /** Returns the current row, which is valid until {@link #advance}. */
   StoredRow getRow();

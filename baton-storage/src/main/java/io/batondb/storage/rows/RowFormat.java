@@ -5,14 +5,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The layout of a row in RocksDB.
+ * The layout of a row in memory.
  *
- * <p>The key is the segment id and the <em>ordered key</em>: the hash of the partition key, then
- * the row key. The value is the version, the position, the kind and the row's value, so that of two
- * values of one key the bytewise greater wins.
+ * <p>The key is the <em>ordered key</em>: the hash of the partition key, then the row key. The
+ * value is the version, the position, the kind and the row's value, so that of two values of one
+ * key the bytewise greater wins.
  */
 final class RowFormat {
-  static final int SEGMENT_ID_BYTES = Long.BYTES;
   static final int HASH_BYTES = Long.BYTES;
 
   static final int KIND_OFFSET = 2 * Long.BYTES;
@@ -56,18 +55,5 @@ final class RowFormat {
 
   static long getVersion(byte[] data, int valueOffset) {
     return getLong(data, valueOffset) ^ Long.MIN_VALUE;
-  }
-
-  /** Returns the RocksDB key for the ordered key in {@code data[offset, offset + length)}. */
-  static byte[] createFileKey(long segmentId, byte[] data, int offset, int length) {
-    byte[] key = new byte[SEGMENT_ID_BYTES + length];
-    putLong(key, 0, segmentId);
-    System.arraycopy(data, offset, key, SEGMENT_ID_BYTES, length);
-    return key;
-  }
-
-  /** Returns a key above all keys of lower segments and not above any key of {@code segmentId}. */
-  static byte[] createSegmentStart(long segmentId) {
-    return createFileKey(segmentId, new byte[HASH_BYTES], 0, HASH_BYTES);
   }
 }

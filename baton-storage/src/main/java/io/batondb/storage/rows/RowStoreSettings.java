@@ -10,11 +10,12 @@ import java.util.random.RandomGenerator;
  *
  * @param bufferBytes the size at which the write buffer is flushed. The store reports overload when
  *     it holds three times this much heap.
- * @param cacheBytes native memory for data, index and filter blocks
+ * @param cacheBytes native memory for indexes and filters
  * @param readerThreadCount threads for reads of one partition key; scans get half as many more
  * @param diskReserveBytes the free space below which the server refuses writes, and which
  *     compactions leave alone
- * @param scrubInterval the shortest time between two passes of the {@link FileScrubber}
+ * @param scrubInterval the shortest time between two passes of the {@link RunScrubber}
+ * @param erasureDelay the time within which deleted, expired and dropped values leave the files
  */
 public record RowStoreSettings(
     long bufferBytes,
@@ -22,7 +23,8 @@ public record RowStoreSettings(
     int readerThreadCount,
     int compactionThreadCount,
     long diskReserveBytes,
-    Duration scrubInterval) {
+    Duration scrubInterval,
+    Duration erasureDelay) {
   /** The system property with a server's part of the memory, if it shares its machine. */
   public static final String MEMORY_PROPERTY = "batondb.memoryBytes";
 
@@ -30,6 +32,7 @@ public record RowStoreSettings(
   private static final double CACHE_SHARE = 0.4;
 
   private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(1);
+  private static final Duration DEFAULT_ERASURE_DELAY = Duration.ofDays(7);
   private static final long DEFAULT_DISK_RESERVE_BYTES = 512 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
 
@@ -57,7 +60,8 @@ public record RowStoreSettings(
         readerThreadCount,
         compactionThreadCount,
         DEFAULT_DISK_RESERVE_BYTES,
-        DEFAULT_SCRUB_INTERVAL);
+        DEFAULT_SCRUB_INTERVAL,
+        DEFAULT_ERASURE_DELAY);
   }
 
   /** Returns the number of threads for look-ups while those wait for the disk. */
@@ -72,7 +76,19 @@ public record RowStoreSettings(
         readerThreadCount,
         compactionThreadCount,
         byteCount,
-        scrubInterval);
+        scrubInterval,
+        erasureDelay);
+  }
+
+  public RowStoreSettings withErasureDelay(Duration delay) {
+    return new RowStoreSettings(
+        bufferBytes,
+        cacheBytes,
+        readerThreadCount,
+        compactionThreadCount,
+        diskReserveBytes,
+        scrubInterval,
+        delay);
   }
 
   /**
@@ -86,7 +102,8 @@ public record RowStoreSettings(
         readerThreadCount,
         compactionThreadCount,
         diskReserveBytes,
-        scrubInterval);
+        scrubInterval,
+        erasureDelay);
   }
 
   /** Returns the settings for this process, whose memory is the machine's or its cgroup's. */

@@ -55,7 +55,7 @@ final class Run {
   }
 
   DamagedRunException createDamageException(long offset, String reason) {
-    return new DamagedRunException(file.getName(), fileOffset + offset, reason, null);
+    return file.createDamageException(fileOffset + offset, reason, null);
   }
 
   /** Verifies the frame from {@code frameOffset} of the run, which is in {@code data}. */

@@ -10,23 +10,23 @@ final class RunBlock {
   private static final byte[] EMPTY = new byte[0];
 
   private final Run run;
+  private final CursorBuffers buffers;
   private final StoredRow row = new StoredRow();
 
-  /** The bytes of the run from {@code readOffset} on. */
-  private byte[] readBuffer = EMPTY;
-
+  // The part of the run that is in the buffers.
   private long readOffset;
   private int readBytes;
-  private byte[] content = EMPTY;
+
   private long frameOffset = -1;
   private int[] rowOffsets = new int[32];
   private int rowCount;
   private byte[] orderedKey = new byte[64];
 
-  /** Where {@code content} locates the row's payload, or -1 if {@code row} has it. */
+  /** Where the block locates the row's payload, or -1 if {@code row} has it. */
   private int payloadLocationOffset;
 
-  RunBlock(Run run) {
+  RunBlock(Run run, CursorBuffers buffers) {
+    this.buffers = buffers;
     this.run = run;
   }
 
@@ -34,6 +34,10 @@ final class RunBlock {
   void loadBlock(IndexPage page) throws IOException {
     long offset = page.getBlockOffset();
     int frameBytes = page.getBlockBytes();
+    if (frameBytes == 0) {
+      throw run.createDamageException(
+          offset, "these rows were unreadable when the run was written");
+    }
     if (offset == frameOffset) {
       return;
     }
@@ -42,12 +46,12 @@ final class RunBlock {
       readAhead(offset, frameBytes);
     }
     int dataOffset = (int) (offset - readOffset);
-    run.verifyFrame(readBuffer, dataOffset, frameBytes, offset);
-    int contentBytes = FrameCodec.getContentBytes(readBuffer, dataOffset, frameBytes);
-    if (content.length < contentBytes) {
-      content = new byte[contentBytes];
+    run.verifyFrame(buffers.frames, dataOffset, frameBytes, offset);
+    int contentBytes = FrameCodec.getContentBytes(buffers.frames, dataOffset, frameBytes);
+    if (buffers.content.length < contentBytes) {
+      buffers.content = new byte[contentBytes];
     }
-    FrameCodec.decodeFrame(readBuffer, dataOffset, frameBytes, content, 0);
+    FrameCodec.decodeFrame(buffers.frames, dataOffset, frameBytes, buffers.content, 0);
     indexRows(contentBytes);
     frameOffset = offset;
   }
@@ -60,11 +64,11 @@ final class RunBlock {
             ? (int) Math.min(Math.min(2 * readBytes, MAX_READ_BYTES), run.getSizeBytes() - offset)
             : 0;
     int length = Math.max(frameBytes, aheadBytes);
-    if (readBuffer.length < length) {
-      readBuffer = new byte[length];
+    if (buffers.frames.length < length) {
+      buffers.frames = new byte[length];
     }
     readBytes = 0;
-    run.readBytes(offset, readBuffer, length);
+    run.readBytes(offset, buffers.frames, length);
     readOffset = offset;
     readBytes = length;
   }
@@ -76,7 +80,7 @@ final class RunBlock {
         rowOffsets = Arrays.copyOf(rowOffsets, 2 * rowCount);
       }
       rowOffsets[rowCount++] = offset;
-      int lengths = RowFormat.getInt(content, offset);
+      int lengths = RowFormat.getInt(buffers.content, offset);
       offset +=
           RunWriter.ROW_HEADER_BYTES
               + (lengths >>> Short.SIZE)
@@ -98,18 +102,19 @@ final class RunBlock {
   }
 
   StoredRow selectRow(int index) {
-    int lengths = RowFormat.getInt(content, rowOffsets[index]);
+    int lengths = RowFormat.getInt(buffers.content, rowOffsets[index]);
     int keyOffset = rowOffsets[index] + RunWriter.ROW_HEADER_BYTES;
     int keyLength = lengths >>> Short.SIZE;
     if (orderedKey.length < RowFormat.HASH_BYTES + keyLength) {
       orderedKey = new byte[RowFormat.HASH_BYTES + keyLength];
     }
-    RowFormat.putLong(orderedKey, 0, RowKeys.hashPartitionKey(content, keyOffset));
-    System.arraycopy(content, keyOffset, orderedKey, RowFormat.HASH_BYTES, keyLength);
+    RowFormat.putLong(orderedKey, 0, RowKeys.hashPartitionKey(buffers.content, keyOffset));
+    System.arraycopy(buffers.content, keyOffset, orderedKey, RowFormat.HASH_BYTES, keyLength);
     row.wrapKey(orderedKey, 0, RowFormat.HASH_BYTES + keyLength);
     int valueOffset = keyOffset + keyLength;
     boolean external = isExternal(lengths);
-    row.wrapValue(content, valueOffset, external ? RowFormat.VALUE_HEADER_BYTES : lengths & 0xffff);
+    row.wrapValue(
+        buffers.content, valueOffset, external ? RowFormat.VALUE_HEADER_BYTES : lengths & 0xffff);
     payloadLocationOffset = external ? valueOffset + RowFormat.VALUE_HEADER_BYTES : -1;
     return row;
   }
@@ -134,16 +139,17 @@ final class RunBlock {
     return row.getByteCount()
         + (payloadLocationOffset < 0
             ? 0
-            : RowFormat.getInt(content, payloadLocationOffset + Long.BYTES));
+            : RowFormat.getInt(buffers.content, payloadLocationOffset + Long.BYTES));
   }
 
   StoredRow loadPayload() throws IOException {
     if (payloadLocationOffset >= 0) {
-      long offset = RowFormat.getLong(content, payloadLocationOffset);
+      long offset = RowFormat.getLong(buffers.content, payloadLocationOffset);
       int frameBytes =
-          RowFormat.getInt(content, payloadLocationOffset + Long.BYTES + Integer.BYTES);
+          RowFormat.getInt(buffers.content, payloadLocationOffset + Long.BYTES + Integer.BYTES);
       byte[] value = run.readFrame(offset, frameBytes, RowFormat.VALUE_HEADER_BYTES);
-      System.arraycopy(content, row.getValueOffset(), value, 0, RowFormat.VALUE_HEADER_BYTES);
+      System.arraycopy(
+          buffers.content, row.getValueOffset(), value, 0, RowFormat.VALUE_HEADER_BYTES);
       row.wrapValue(value, 0, value.length);
       payloadLocationOffset = -1;
     }

@@ -11,7 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The runs of all segments, and their {@link Manifest}. Thread-safe: its monitor guards all {@link
@@ -24,7 +24,8 @@ final class RunCatalog {
   private final RunFiles files;
   private final IndexCache cache;
   private final FullDiskRetry retry;
-  private final int openCount;
+  private int openCount;
+  private boolean migrating;
   private final Map<Long, SegmentRuns> segments = new HashMap<>();
   private final SequencedSet<SegmentRuns> unplannedSegments = new LinkedHashSet<>();
 
@@ -32,6 +33,14 @@ final class RunCatalog {
   private List<SegmentEntry> checkpointedEntries;
 
   private long changeCount;
+
+  /** Is called with the monitor, so in the order of the changes. */
+  interface Publisher {
+    Publisher NONE = _ -> {};
+
+    /** May take over the new views of the changed segments, by segment id. */
+    void publishViews(Supplier<Map<Long, RunView>> openViews);
+  }
 
   /** An atomic change of one segment. */
   record Edit(SegmentRuns segment, List<Run> removedRuns, List<Run> addedRuns) {}
@@ -43,21 +52,40 @@ final class RunCatalog {
     this.retry = retry;
     openCount = manifest.openCount() + 1;
     checkpointedEntries = manifest.segments();
-    manifest
-        .runsBySegment()
-        .forEach((segmentId, runs) -> {
-          SegmentRuns segment = getOrCreateSegment(segmentId);
-          segment.runs = runs;
-          for (Run run : runs) {
-            run.getFile().liveBytes += run.getSizeBytes();
-            segment.lastSequence = Math.max(segment.lastSequence, run.getLabel().sequence());
-          }
-          segment.recordReclaimableChange();
-          unplannedSegments.add(segment);
-        });
+    for (SegmentRuns segment : manifest.segmentRuns()) {
+      segments.put(segment.id, segment);
+      segment.lastSequence = segment.deleteSequence;
+      for (Run run : segment.runs) {
+        countRun(run);
+        segment.lastSequence = Math.max(segment.lastSequence, run.getLabel().sequence());
+      }
+      segment.recordReclaimableChange();
+      unplannedSegments.add(segment);
+    }
   }
 
-  int getOpenCount() {
+  private static void countRun(Run run) {
+    run.getFile().liveBytes += run.getSizeBytes();
+    run.getFile().createdAtMillis = run.getDescriptor().createdAtMillis();
+  }
+
+  /** Until {@link #finishMigration}, the manifest says that a {@link LegacyStore} has more rows. */
+  synchronized void startMigration(int legacyOpenCount) throws IOException {
+    openCount = Math.max(openCount, legacyOpenCount + 1);
+    migrating = true;
+    writeManifest();
+  }
+
+  synchronized void finishMigration() throws IOException {
+    migrating = false;
+    writeManifest();
+  }
+
+  synchronized List<SegmentEntry> getCheckpointedEntries() {
+    return checkpointedEntries;
+  }
+
+  synchronized int getOpenCount() {
     return openCount;
   }
 
@@ -95,10 +123,13 @@ final class RunCatalog {
   }
 
   /** Returns the number of a new flush of {@code segment}. */
-  synchronized long takeSequence(SegmentRuns segment) {
-    return ++segment.lastSequence;
+  synchronized long takeSequence(SegmentRuns segment, boolean hasDeletes) {
+    segment.lastSequence++;
+    segment.deleteSequence = hasDeletes ? segment.lastSequence : segment.deleteSequence;
+    return segment.lastSequence;
   }
 
+  /** Returns a view of the checkpointed runs. */
   synchronized RunView openView(SegmentRuns segment) {
     return RunView.retainRuns(segment.runs, cache);
   }
@@ -110,71 +141,80 @@ final class RunCatalog {
     unplannedSegments.add(segment);
   }
 
-  /** Makes {@code entries} and all of their runs, including those of {@code edits}, durable. */
-  synchronized void commitCheckpoint(
-      List<Edit> edits, List<SegmentEntry> entries, Consumer<Map<Long, RunView>> publish)
-      throws IOException {
-    checkpointedEntries = entries;
-    applyEdits(edits);
-    writeManifest();
-    publish.accept(openViews(edits));
+  /** Adds the runs of a flush, which become durable with the next checkpoint. */
+  synchronized void commitFlush(List<Edit> edits, Publisher publisher) {
+    addFlushedRuns(edits);
+    publisher.publishViews(() -> openViews(edits));
   }
 
-  /**
-   * Applies {@code edits}, except to deleted segments.
-   *
-   * @param publish takes over the new views by segment id. The calls are in the order of the edits.
-   */
-  void commitEdits(List<Edit> edits, Consumer<Map<Long, RunView>> publish) throws IOException {
-    List<Run> removedRuns;
+  /** Makes {@code entries} and all flushes durable, the last of which has {@code edits}. */
+  synchronized void commitCheckpoint(
+      List<Edit> edits, List<SegmentEntry> entries, Publisher publisher) throws IOException {
+    addFlushedRuns(edits);
+    checkpointedEntries = entries;
+    for (SegmentRuns segment : segments.values()) {
+      List<Run> flushedRuns = segment.uncheckpointedRuns;
+      if (!flushedRuns.isEmpty()) {
+        segment.runs = segment.listAllRuns();
+        segment.changedBytes += SegmentRuns.sumRawBytes(flushedRuns);
+        if (flushedRuns.getFirst().getLabel().sequence() <= segment.deleteSequence) {
+          segment.recordReclaimableChange();
+        }
+        flushedRuns.clear();
+        recordChange(segment);
+      }
+    }
+    writeManifest();
+    publisher.publishViews(() -> openViews(edits));
+  }
+
+  private void addFlushedRuns(List<Edit> edits) {
+    changeCount++;
+    for (Edit edit : edits) {
+      edit.segment().uncheckpointedRuns.addAll(edit.addedRuns());
+      edit.addedRuns().forEach(RunCatalog::retainRun);
+    }
+  }
+
+  private static void retainRun(Run run) {
+    run.getFile().retain();
+    countRun(run);
+  }
+
+  /** Replaces checkpointed runs durably, except in deleted segments. */
+  void commitEdits(List<Edit> edits, Publisher publisher) throws IOException {
+    List<Run> removedRuns = new ArrayList<>();
     synchronized (this) {
-      removedRuns = applyEdits(edits);
+      for (Edit edit : edits) {
+        if (!edit.segment().deleted) {
+          applyEdit(edit);
+          removedRuns.addAll(edit.removedRuns());
+        }
+      }
       if (!removedRuns.isEmpty()) {
         writeManifest();
       }
-      publish.accept(openViews(edits));
+      publisher.publishViews(() -> openViews(edits));
     }
     releaseRuns(removedRuns);
   }
 
-  /** Returns the runs that have been removed. */
-  private List<Run> applyEdits(List<Edit> edits) {
-    List<Run> removedRuns = new ArrayList<>();
-    for (Edit edit : edits) {
-      SegmentRuns segment = edit.segment();
-      if (segment.deleted) {
-        continue;
-      }
-      List<Run> runs = new ArrayList<>(segment.runs);
-      runs.removeAll(edit.removedRuns());
-      runs.addAll(edit.addedRuns());
-      segment.runs = List.copyOf(runs);
-      for (Run run : edit.addedRuns()) {
-        run.getFile().retain();
-        run.getFile().liveBytes += run.getSizeBytes();
-      }
-      removedRuns.addAll(edit.removedRuns());
-      recordChange(segment);
-      if (edit.removedRuns().isEmpty()) {
-        recordFlush(segment, edit.addedRuns());
-      }
-    }
-    removedRuns.forEach(run -> run.getFile().liveBytes -= run.getSizeBytes());
-    return removedRuns;
-  }
-
-  private static void recordFlush(SegmentRuns segment, List<Run> runs) {
-    segment.changedBytes += SegmentRuns.sumRawBytes(runs);
-    if (runs.stream().anyMatch(run -> run.getDescriptor().tombstoneCount() > 0)) {
-      segment.recordReclaimableChange();
-    }
+  private void applyEdit(Edit edit) {
+    List<Run> runs = new ArrayList<>(edit.segment().runs);
+    runs.removeAll(edit.removedRuns());
+    runs.addAll(edit.addedRuns());
+    edit.segment().runs = List.copyOf(runs);
+    edit.addedRuns().forEach(RunCatalog::retainRun);
+    edit.removedRuns().forEach(run -> run.getFile().liveBytes -= run.getSizeBytes());
+    recordChange(edit.segment());
   }
 
   private Map<Long, RunView> openViews(List<Edit> edits) {
     Map<Long, RunView> views = new HashMap<>();
     for (Edit edit : edits) {
       if (!edit.segment().deleted) {
-        views.computeIfAbsent(edit.segment().id, _ -> openView(edit.segment()));
+        views.computeIfAbsent(
+            edit.segment().id, _ -> RunView.retainRuns(edit.segment().listAllRuns(), cache));
       }
     }
     return views;
@@ -185,21 +225,22 @@ final class RunCatalog {
         files.getDirectory(),
         retry,
         openCount,
+        migrating,
         checkpointedEntries,
-        id -> getOrCreateSegment(id).runs);
+        this::getOrCreateSegment);
   }
 
   /** Frees segments that the durable manifest does not list. */
   void deleteSegments(List<Long> segmentIds) throws IOException {
-    List<Run> removedRuns;
+    List<Run> removedRuns = new ArrayList<>();
     synchronized (this) {
-      List<SegmentRuns> deleted = segmentIds.stream().map(this::getOrCreateSegment).toList();
-      removedRuns =
-          applyEdits(
-              deleted.stream().map(segment -> new Edit(segment, segment.runs, List.of())).toList());
-      for (SegmentRuns segment : deleted) {
+      for (long segmentId : segmentIds) {
+        SegmentRuns segment = getOrCreateSegment(segmentId);
+        // The checkpoint that has dropped the segment has also covered its last flush.
+        removedRuns.addAll(segment.runs);
+        applyEdit(new Edit(segment, segment.runs, List.of()));
         segment.deleted = true;
-        segments.remove(segment.id);
+        segments.remove(segmentId);
         unplannedSegments.remove(segment);
       }
     }

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +24,7 @@ final class RunCompactor {
   private final Executor threads;
   private final int threadCount;
   private final RunDamage damage;
-  private final Consumer<Map<Long, RunView>> publish;
+  private final RunCatalog.Publisher publisher;
 
   // Guarded by the catalog.
   private final List<Job> runningJobs = new ArrayList<>();
@@ -38,13 +36,13 @@ final class RunCompactor {
       RunDamage damage,
       Workers workers,
       RowStoreSettings settings,
-      Consumer<Map<Long, RunView>> publish) {
+      RunCatalog.Publisher publisher) {
     this.catalog = catalog;
     this.budget = budget;
     this.damage = damage;
     this.workers = workers;
-    this.publish = publish;
-    planner = new CompactionPlanner(catalog, settings.bufferBytes());
+    this.publisher = publisher;
+    planner = new CompactionPlanner(catalog, settings);
     threadCount = settings.compactionThreadCount();
     threads = workers.createBackgroundPool("rows-compact", threadCount);
   }
@@ -57,7 +55,7 @@ final class RunCompactor {
       edits.forEach(edit -> edit.removedRuns().forEach(run -> run.compacting = true));
     }
     if (!edits.isEmpty()) {
-      catalog.commitEdits(edits, publish);
+      catalog.commitEdits(edits, publisher);
     }
     budget.measureFreeBytes();
     synchronized (catalog) {
@@ -123,7 +121,7 @@ final class RunCompactor {
       return false;
     }
     if (!workers.isStopped()) {
-      catalog.commitEdits(edits, publish);
+      catalog.commitEdits(edits, publisher);
     }
     return true;
   }

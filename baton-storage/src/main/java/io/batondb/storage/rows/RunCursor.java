@@ -11,7 +11,8 @@ final class RunCursor {
   private final Run run;
   private final KeyInterval interval;
   private final @Nullable IndexCache cache;
-  private final IndexPage page = new IndexPage();
+  private final CursorBuffers buffers = CursorBuffers.acquireBuffers();
+  private final IndexPage page = buffers.page;
   private final RunBlock block;
   private int pageIndex = -1;
   private int rowIndex;
@@ -25,7 +26,12 @@ final class RunCursor {
     this.run = run;
     this.interval = interval;
     this.cache = cache;
-    block = new RunBlock(run);
+    block = new RunBlock(run, buffers);
+  }
+
+  /** Recycles the cursor's memory. It is optional, and ends the use of the cursor and its row. */
+  void releaseBuffers() {
+    buffers.releaseBuffers();
   }
 
   Run getRun() {

@@ -17,11 +17,11 @@ import java.io.IOException;
 record RunDescriptor(
     long id,
     Label label,
+    long createdAtMillis,
     long sizeBytes,
     int checksum,
     int pageTableBytes,
     long rowCount,
-    long tombstoneCount,
     long rawBytes,
     long minPosition,
     long maxPosition,
@@ -35,10 +35,30 @@ record RunDescriptor(
    * @param removals whether each row is a removal: it hides its key in the runs whose {@code
    *     sequence} is below its version
    * @param flushTimeMicros the time of the segment's retention when the newest row was flushed
+   * @param cleanedSequence the run has no value that a flush up to this one has hidden. A run is
+   *     <em>cleaned</em> when it is flushed, or compacted against all other runs.
+   * @param cleanedAtMillis the wall-clock time at which that became true
    */
-  record Label(long sequence, long windowEndMicros, boolean removals, long flushTimeMicros) {
+  record Label(
+      long sequence,
+      long windowEndMicros,
+      boolean removals,
+      long flushTimeMicros,
+      long cleanedSequence,
+      long cleanedAtMillis) {
+    static Label forFlush(long sequence, boolean removals, long flushTimeMicros) {
+      return new Label(
+          sequence,
+          ExpiryRule.NEVER,
+          removals,
+          flushTimeMicros,
+          sequence,
+          System.currentTimeMillis());
+    }
+
     Label withWindowEnd(long endMicros) {
-      return new Label(sequence, endMicros, removals, flushTimeMicros);
+      return new Label(
+          sequence, endMicros, removals, flushTimeMicros, cleanedSequence, cleanedAtMillis);
     }
   }
 
@@ -48,11 +68,13 @@ record RunDescriptor(
     output.writeLong(label.windowEndMicros());
     output.writeBoolean(label.removals());
     output.writeLong(label.flushTimeMicros());
+    output.writeLong(label.cleanedSequence());
+    output.writeLong(label.cleanedAtMillis());
+    output.writeLong(createdAtMillis);
     output.writeLong(sizeBytes);
     output.writeInt(checksum);
     output.writeInt(pageTableBytes);
-    for (long field :
-        new long[] {rowCount, tombstoneCount, rawBytes, minPosition, maxPosition, maxVersion}) {
+    for (long field : new long[] {rowCount, rawBytes, minPosition, maxPosition, maxVersion}) {
       output.writeLong(field);
     }
   }
@@ -60,11 +82,17 @@ record RunDescriptor(
   static RunDescriptor readFrom(DataInput input) throws IOException {
     return new RunDescriptor(
         input.readLong(),
-        new Label(input.readLong(), input.readLong(), input.readBoolean(), input.readLong()),
+        new Label(
+            input.readLong(),
+            input.readLong(),
+            input.readBoolean(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong()),
+        input.readLong(),
         input.readLong(),
         input.readInt(),
         input.readInt(),
-        input.readLong(),
         input.readLong(),
         input.readLong(),
         input.readLong(),

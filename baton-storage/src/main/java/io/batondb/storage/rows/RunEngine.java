@@ -17,8 +17,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the rows of each segment in immutable {@linkplain Run runs}. */
-final class RunEngine implements FileEngine {
+/**
+ * The part of a {@link LocalRowStore} that is on disk: the immutable {@linkplain Run runs} of each
+ * segment. The owner thread calls it, and only opening and closing block.
+ */
+final class RunEngine implements AutoCloseable {
   /** Each further run in one window delays every flush by {@link #DELAY_PER_EXCESS_RUN}. */
   static final int MAX_UNDELAYED_RUN_COUNT = 120;
 
@@ -71,7 +74,12 @@ final class RunEngine implements FileEngine {
     maintenanceThread = workers.createPool("rows-catalog", 1);
     compactor =
         new RunCompactor(
-            catalog, budget, damage, workers, settings, views -> publishViews(views, () -> {}));
+            catalog,
+            budget,
+            damage,
+            workers,
+            settings,
+            openViews -> publishViews(openViews.get(), () -> {}));
     // Deleting files needs no lock, so it can free the space for which a manifest waits.
     ScheduledExecutorService spaceThread = workers.createPool("rows-space", 1);
     releasedViews =
@@ -89,11 +97,6 @@ final class RunEngine implements FileEngine {
     repeatTask(maintenanceThread, this::runMaintenance);
     GarbageEstimator.start(catalog, damage, workers);
     RunScrubber.start(catalog, damage, workers, settings.scrubInterval());
-  }
-
-  static RunEngine open(StoreDirectory directory, RowStoreSettings settings, Workers workers)
-      throws IOException {
-    return open(directory, new LocalRunDirectory(directory.path()), settings, workers);
   }
 
   /** Takes over {@code runDirectory}. */
@@ -120,24 +123,27 @@ final class RunEngine implements FileEngine {
     metrics = metrics.update(catalog, damage.segments());
   }
 
-  @Override
-  public StoreMetadata getRecoveredMetadata() {
+  /** Returns the metadata that was durable at start-up. */
+  StoreMetadata getRecoveredMetadata() {
     return recovered;
   }
 
-  @Override
-  public DamagedSegments getDamagedSegments() {
+  DamagedSegments getDamagedSegments() {
     return damage.segments();
   }
 
-  @Override
-  public Shared<RunView> getView(long segmentId) {
+  /** Returns the view that has exactly the flushes of {@code segmentId} that have completed. */
+  Shared<RunView> getView(long segmentId) {
     Shared<RunView> view = viewsBySegment.get(segmentId);
     return view != null ? view : emptyView;
   }
 
-  @Override
-  public void startFlush(
+  /**
+   * Writes {@code inputs}, and then makes {@code metadata} durable. Flushes complete in order.
+   *
+   * @param onFlushed runs in the owner thread's task that replaces the views
+   */
+  void startFlush(
       List<FlushInput> inputs,
       long memoryBytes,
       @Nullable StoreMetadata metadata,
@@ -165,10 +171,12 @@ final class RunEngine implements FileEngine {
     flushedBytes += flush.getWrittenBytes();
     budget.measureFreeBytes();
     if (metadata == null) {
-      catalog.commitEdits(flush.getEdits(), views -> publishViews(views, onFlushed));
+      catalog.commitFlush(flush.getEdits(), openViews -> publishViews(openViews.get(), onFlushed));
     } else {
       catalog.commitCheckpoint(
-          flush.getEdits(), metadata.segments(), views -> publishViews(views, onFlushed));
+          flush.getEdits(),
+          metadata.segments(),
+          openViews -> publishViews(openViews.get(), onFlushed));
     }
     flush.close();
     maintenanceThread.execute(workers.guardTask(this::runMaintenance));
@@ -225,13 +233,13 @@ final class RunEngine implements FileEngine {
     }
   }
 
-  @Override
-  public void setBacklog(double backlog) {
+  /** See {@link FlushPacer#setBacklog}. */
+  void setBacklog(double backlog) {
     flushPacer.setBacklog(backlog);
   }
 
-  @Override
-  public void deleteSegments(List<Long> segmentIds) {
+  /** Frees the space of segments that no checkpoint, read or snapshot refers to. */
+  void deleteSegments(List<Long> segmentIds) {
     maintenanceThread.execute(
         workers.guardTask(() -> {
           catalog.deleteSegments(segmentIds);
@@ -243,18 +251,15 @@ final class RunEngine implements FileEngine {
         }));
   }
 
-  @Override
-  public void setRetention(long segmentId, Retention retention) {
+  void setRetention(long segmentId, Retention retention) {
     maintenanceThread.execute(() -> catalog.setRetention(segmentId, retention));
   }
 
-  @Override
-  public long getFreeDiskBytes() {
+  long getFreeDiskBytes() {
     return budget.getMeasuredFreeBytes();
   }
 
-  @Override
-  public RowStoreMetrics.Disk getDiskMetrics() {
+  RowStoreMetrics.Disk getDiskMetrics() {
     RunMetrics current = metrics;
     return new RowStoreMetrics.Disk(
         current.sizeBytes(),
@@ -265,6 +270,7 @@ final class RunEngine implements FileEngine {
         viewCount - viewsBySegment.size() + 1);
   }
 
+  /** Closes the workers, and then the files. Any thread may call this. */
   @Override
   public void close() {
     workers.stop();

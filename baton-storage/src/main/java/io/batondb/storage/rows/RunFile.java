@@ -17,11 +17,16 @@ final class RunFile {
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
+  private volatile boolean damaged;
+
   /** Set once the file is complete. */
   volatile long sizeBytes;
 
   /** The size of the runs that the {@link RunCatalog} lists. It is guarded by that. */
   long liveBytes;
+
+  /** When one of its runs was written. It is guarded like {@link #liveBytes}. */
+  long createdAtMillis;
 
   /** The caller holds the first reference. */
   RunFile(long number, RunDirectory.@Nullable OpenFile contents) {
@@ -39,7 +44,7 @@ final class RunFile {
 
   RunDirectory.OpenFile getContents() throws DamagedRunException {
     if (contents == null) {
-      throw new DamagedRunException(getName(), 0, "it does not exist", null);
+      throw createDamageException(0, "it does not exist", null);
     }
     return contents;
   }
@@ -53,12 +58,21 @@ final class RunFile {
     } catch (ClosedChannelException failure) {
       throw failure;
     } catch (IOException failure) {
-      throw new DamagedRunException(
-          getName(), offset, String.valueOf(failure.getMessage()), failure);
+      throw createDamageException(offset, String.valueOf(failure.getMessage()), failure);
     }
     if (buffer.hasRemaining()) {
-      throw new DamagedRunException(getName(), offset, "it ends within length=" + length, null);
+      throw createDamageException(offset, "it ends within length=" + length, null);
     }
+  }
+
+  DamagedRunException createDamageException(long offset, String reason, @Nullable Throwable cause) {
+    damaged = true;
+    return new DamagedRunException(getName(), offset, reason, cause);
+  }
+
+  /** Returns whether damage has been found since start-up, so that its intact runs should move. */
+  boolean isDamaged() {
+    return damaged;
   }
 
   void retain() {

@@ -64,7 +64,7 @@ final class RunFlush implements Closeable {
 
   private void writeSegment(RunWriter writer, FlushInput input) throws IOException {
     SegmentRuns segment = catalog.getOrCreateSegment(input.segmentId());
-    long sequence = catalog.takeSequence(segment);
+    long sequence = catalog.takeSequence(segment, input.buffer().hasDeletes(input.tableId()));
     Retention retention = input.retention();
     RowArena arena = input.buffer().getArena();
     var windows =
@@ -76,12 +76,11 @@ final class RunFlush implements Closeable {
     List<Run> runs =
         new ArrayList<>(
             windows.writeRuns(
-                () -> openRows(input),
-                new Label(sequence, ExpiryRule.NEVER, false, retention.timeMicros())));
+                () -> openRows(input), Label.forFlush(sequence, false, retention.timeMicros())));
     if (arena.hasRemovals()) {
       runs.addAll(
           windows.writeRuns(
-              () -> openRemovals(input, sequence), new Label(sequence, ExpiryRule.NEVER, true, 0)));
+              () -> openRemovals(input, sequence), Label.forFlush(sequence, true, 0)));
     }
     edits.add(new Edit(segment, List.of(), runs));
   }
@@ -122,7 +121,8 @@ final class RunFlush implements Closeable {
       SegmentRuns segment = catalog.getOrCreateSegment(StateSegment.ID);
       RunFileWriter file = createFile();
       Run run =
-          StateSegment.writeStates(new RunWriter(file), states, catalog.takeSequence(segment));
+          StateSegment.writeStates(
+              new RunWriter(file), states, catalog.takeSequence(segment, false));
       file.finishFile();
       edits.add(new Edit(segment, List.of(), List.of(run)));
     }

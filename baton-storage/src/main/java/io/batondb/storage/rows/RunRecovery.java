@@ -19,7 +19,7 @@ record RunRecovery(
       throws IOException {
     var files = new RunFiles(runDirectory);
     try {
-      return recoverStore(directory, files, new IndexCache(settings.cacheBytes()));
+      return recoverStore(directory, files, settings);
     } catch (IOException | RuntimeException failure) {
       files.close();
       throw failure;
@@ -27,10 +27,25 @@ record RunRecovery(
   }
 
   private static RunRecovery recoverStore(
-      StoreDirectory directory, RunFiles files, IndexCache cache) throws IOException {
-    Manifest manifest = readManifest(directory, files);
+      StoreDirectory directory, RunFiles files, RowStoreSettings settings) throws IOException {
+    List<String> names = files.getDirectory().listFiles();
+    Manifest manifest = readManifest(directory, files, names);
+    var cache = new IndexCache(settings.cacheBytes());
     var retry = new FullDiskRetry();
     var catalog = new RunCatalog(files, cache, retry, manifest);
+    // The manifest of a killed process may not be durable, and the previous one needs other files.
+    files.getDirectory().sync();
+    files.deleteUnopenedFiles();
+    if (!manifest.migrating()) {
+      catalog.writeManifest();
+    } else if (names.contains(LegacyStore.CURRENT_FILE)) {
+      LegacyMigration.migrateStore(directory, catalog, settings.compactionThreadCount());
+    } else {
+      throw new CorruptRowStoreException(
+          directory.path(), "file=" + LegacyStore.CURRENT_FILE + " is missing", null);
+    }
+    deleteLegacyStore(files.getDirectory());
+    List<SegmentEntry> segments = catalog.getCheckpointedEntries();
     Map<Integer, byte[]> states;
     try {
       var view = new RunView(catalog.getOrCreateSegment(StateSegment.ID).runs, cache);
@@ -38,28 +53,25 @@ record RunRecovery(
     } catch (DamagedRunException failure) {
       throw directory.recordCorruption(failure);
     }
-    // The manifest of a killed process may not be durable, and the previous one needs other files.
-    files.getDirectory().sync();
-    files.deleteUnopenedFiles();
-    catalog.writeManifest();
     var damage = new RunDamage(directory, new DamagedSegments(directory.path()));
-    damage
-        .segments()
-        .loadMarkers(manifest.segments().stream().map(SegmentEntry::segmentId).toList());
-    for (SegmentEntry entry : manifest.segments()) {
+    damage.segments().loadMarkers(segments.stream().map(SegmentEntry::segmentId).toList());
+    for (SegmentEntry entry : segments) {
       reportMissingRuns(catalog.getOrCreateSegment(entry.segmentId()), damage);
     }
     return new RunRecovery(
-        catalog,
-        cache,
-        retry,
-        damage,
-        new StoreMetadata(catalog.getOpenCount(), manifest.segments(), states));
+        catalog, cache, retry, damage, new StoreMetadata(catalog.getOpenCount(), segments, states));
   }
 
-  private static Manifest readManifest(StoreDirectory directory, RunFiles files)
+  private static void deleteLegacyStore(RunDirectory directory) throws IOException {
+    for (String name : directory.listFiles()) {
+      if (LegacyStore.isLegacyFile(name)) {
+        directory.deleteFile(name);
+      }
+    }
+  }
+
+  private static Manifest readManifest(StoreDirectory directory, RunFiles files, List<String> names)
       throws IOException {
-    List<String> names = files.getDirectory().listFiles();
     if (names.contains(Manifest.FILE_NAME)) {
       return Manifest.readFile(files, directory.path());
     }
@@ -67,7 +79,10 @@ record RunRecovery(
       throw new CorruptRowStoreException(
           directory.path(), "file=" + Manifest.FILE_NAME + " is missing", null);
     }
-    return new Manifest(0, List.of(), Map.of());
+    boolean legacy =
+        names.stream()
+            .anyMatch(name -> name.equals(LegacyStore.CURRENT_FILE) || name.endsWith(".sst"));
+    return new Manifest(0, legacy, List.of(), List.of());
   }
 
   private static void reportMissingRuns(SegmentRuns segment, RunDamage damage) throws IOException {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one segment at one moment. It holds a reference to the file of each. */
-record RunView(List<Run> runs, IndexCache cache) implements SegmentView {
+record RunView(List<Run> runs, IndexCache cache) {
   /** The caller must hold the lock of the {@link RunCatalog}, which lists {@code runs}. */
   static RunView retainRuns(List<Run> runs, IndexCache cache) {
     runs.forEach(run -> run.getFile().retain());
@@ -21,11 +21,6 @@ record RunView(List<Run> runs, IndexCache cache) implements SegmentView {
     }
   }
 
-  @Override
-  public Reader openReader(long segmentId, Retention retention) {
-    return (interval, _) -> List.of(openCursor(interval, retention));
-  }
-
   /** Returns the winning mutation of each key. It may omit what {@code retention} has forgotten. */
   Cursor openCursor(KeyInterval interval, Retention retention) {
     return new Cursor(this, interval, retention);
@@ -35,6 +30,7 @@ record RunView(List<Run> runs, IndexCache cache) implements SegmentView {
     private final RunView view;
     private final KeyInterval interval;
     private final Retention retention;
+    private final List<RunCursor> cursors = new ArrayList<>();
     private @Nullable RunMerger merger;
     private StoredRow row = new StoredRow();
 
@@ -46,7 +42,6 @@ record RunView(List<Run> runs, IndexCache cache) implements SegmentView {
 
     private RunMerger createMerger() throws IOException {
       IndexCache cache = interval.singlePartitionKey() ? view.cache() : null;
-      List<RunCursor> cursors = new ArrayList<>();
       for (Run run : view.runs()) {
         if (!retention.isForgotten(run.getLabel().windowEndMicros())
             && (cache == null || run.mayContain(interval, cache))) {
@@ -69,6 +64,12 @@ record RunView(List<Run> runs, IndexCache cache) implements SegmentView {
         }
       }
       return false;
+    }
+
+    /** See {@link RunCursor#releaseBuffers}. */
+    void releaseBuffers() {
+      cursors.forEach(RunCursor::releaseBuffers);
+      cursors.clear();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends runs to a file, one after the other. {@code docs/formats/rows.md} has the format. After a
@@ -28,7 +29,7 @@ final class RunWriter {
   private static final int TARGET_BLOCK_BYTES = 4 << 10;
 
   /** A block ends even within a partition key from this size on. */
-  private static final int MAX_BLOCK_BYTES = 16 << 10;
+  private static final int MAX_BLOCK_BYTES = 8 << 10;
 
   /**
    * A larger value has a frame of its own, which is read only if its row is returned. A merge of
@@ -67,7 +68,6 @@ final class RunWriter {
     long blockRawBytes;
     int previousKeyLength;
     long rowCount;
-    long tombstoneCount;
     long rawBytes;
     long minPosition = Long.MAX_VALUE;
     long maxPosition = Long.MIN_VALUE;
@@ -92,7 +92,7 @@ final class RunWriter {
 
   /** Adds a row, whose key must be above the previous one. */
   void addRow(StoredRow row) throws IOException {
-    if (run.rowCount > 0) {
+    if (block.position() > 0) {
       int separatorBytes = computeSeparatorBytes(row);
       int minBytes = separatorBytes <= RowFormat.HASH_BYTES ? TARGET_BLOCK_BYTES : MAX_BLOCK_BYTES;
       if (run.blockRawBytes
@@ -108,7 +108,6 @@ final class RunWriter {
     run.blockRawBytes += row.getByteCount();
     run.rawBytes += row.getByteCount();
     run.rowCount++;
-    run.tombstoneCount += row.getKind() == RowFormat.KIND_TOMBSTONE ? 1 : 0;
     run.minPosition = Math.min(run.minPosition, row.getPosition());
     run.maxPosition = Math.max(run.maxPosition, row.getPosition());
     run.maxVersion = Math.max(run.maxVersion, row.getVersion());
@@ -184,14 +183,43 @@ final class RunWriter {
     return frameBytes;
   }
 
-  private void finishBlock() throws IOException {
-    if (!run.page.hasRoom(run.blockSeparator.length, run.blockHashCount)
+  /**
+   * Makes every read of the ordered keys from {@code fromKey} to before {@code toKey} fail as
+   * damaged. Without a {@code toKey}, no row may follow.
+   */
+  void addGap(byte[] fromKey, byte @Nullable [] toKey) throws IOException {
+    finishBlock();
+    run.blockSeparator =
+        run.rawBytes == 0 && Arrays.equals(fromKey, KeyInterval.ALL.lower())
+            ? new byte[0]
+            : fromKey;
+    startBlockEntry(1);
+    // No frame is this short.
+    run.page.addBlock(run.blockSeparator, getOffset(), 0, new long[1], 1);
+    run.blockSeparator = toKey == null ? fromKey : toKey;
+    run.rawBytes++;
+  }
+
+  boolean isEmpty() {
+    return run.rawBytes == 0;
+  }
+
+  /** Makes room in the current page for the entry of the next block. */
+  private void startBlockEntry(int hashCount) throws IOException {
+    if (!run.page.hasRoom(run.blockSeparator.length, hashCount)
         || run.page.getCoveredBytes() >= MAX_PAGE_COVERED_BYTES) {
       finishPage();
     }
     if (run.page.isEmpty()) {
       run.pageSeparator = run.blockSeparator;
     }
+  }
+
+  private void finishBlock() throws IOException {
+    if (block.position() == 0) {
+      return;
+    }
+    startBlockEntry(run.blockHashCount);
     long offset = getOffset();
     int frameBytes = writeFrame(block.array(), 0, block.position(), run.compression);
     run.page.addBlock(run.blockSeparator, offset, frameBytes, blockHashes, run.blockHashCount);
@@ -217,7 +245,7 @@ final class RunWriter {
     pendingPages.clear();
   }
 
-  /** Ends a run of at least one row. It is readable after {@link RunFileWriter#finishFile}. */
+  /** Ends a run that is not empty. It is readable after {@link RunFileWriter#finishFile}. */
   Run finishRun(RunDescriptor.Label label) throws IOException {
     finishBlock();
     finishPage();
@@ -228,11 +256,11 @@ final class RunWriter {
         new RunDescriptor(
             run.id,
             label,
+            System.currentTimeMillis(),
             getOffset(),
             (int) checksum.getValue(),
             tableBytes,
             run.rowCount,
-            run.tombstoneCount,
             run.rawBytes,
             run.minPosition,
             run.maxPosition,

@@ -5,7 +5,6 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * holds a reference to a dropped segment until then.
  */
 final class SegmentCatalog {
-  /**
-   * A flush writes segments in the order of their ids. Adjacent ids keep their keyspace's buffer in
-   * the processor's cache.
-   */
-  private static final int ID_BLOCK_SIZE = 1024;
-
   private final Map<Integer, Map<Integer, Shared<Segment>>> segmentsByKeyspace = new HashMap<>();
 
   /**
@@ -41,8 +34,7 @@ final class SegmentCatalog {
 
   private final Consumer<Segment> deleter;
   private List<Shared<Segment>> droppedSegments = new ArrayList<>();
-  private final Map<Integer, Long> nextIdsByKeyspace = new HashMap<>();
-  private long nextBlockStart;
+  private long nextSegmentId;
 
   /** Null after a change. */
   private @Nullable List<StoreMetadata.SegmentEntry> cachedEntries;
@@ -53,7 +45,7 @@ final class SegmentCatalog {
    */
   SegmentCatalog(StoreMetadata metadata, Consumer<Segment> deleter) {
     this.deleter = deleter;
-    nextBlockStart = metadata.getFirstSegmentId();
+    nextSegmentId = metadata.getFirstSegmentId();
     metadata
         .segments()
         .forEach(entry -> addSegment(entry.keyspace(), entry.tableId(), entry.segmentId()));
@@ -78,9 +70,7 @@ final class SegmentCatalog {
 
   Segment getOrCreateSegment(int keyspace, int tableId) {
     Segment segment = segmentIndex.get(createIndexKey(keyspace, tableId));
-    return segment != null
-        ? segment
-        : addSegment(keyspace, tableId, createSegmentId(keyspace, tableId)).get();
+    return segment != null ? segment : addSegment(keyspace, tableId, takeSegmentId()).get();
   }
 
   /** The odd factor keeps the keys distinct, and mixes their bits, which the map does not do. */
@@ -89,35 +79,11 @@ final class SegmentCatalog {
         * 0x9e3779b97f4a7c15L;
   }
 
-  /** Returns an unused id in the shard that has the fewest segments of {@code tableId}. */
-  private long createSegmentId(int keyspace, int tableId) {
-    int[] segmentCounts = new int[FamilyName.SHARD_COUNT];
-    for (int otherKeyspace : segmentsByKeyspace.keySet()) {
-      Segment segment = segmentIndex.get(createIndexKey(otherKeyspace, tableId));
-      if (segment != null) {
-        segmentCounts[FamilyName.getShard(segment.getId())]++;
-      }
+  private long takeSegmentId() {
+    if ((int) (nextSegmentId + 1) == 0) {
+      throw new IllegalStateException("this run has no segment id left; restart the server");
     }
-    int minCount = Arrays.stream(segmentCounts).min().orElseThrow();
-    long segmentId;
-    do {
-      segmentId = takeNextId(keyspace);
-    } while (segmentCounts[FamilyName.getShard(segmentId)] > minCount);
-    return segmentId;
-  }
-
-  private long takeNextId(int keyspace) {
-    long segmentId = nextIdsByKeyspace.getOrDefault(keyspace, 0L);
-    if (segmentId % ID_BLOCK_SIZE == 0) {
-      segmentId = nextBlockStart;
-      nextBlockStart += ID_BLOCK_SIZE;
-      if ((int) nextBlockStart == 0) {
-        throw new IllegalStateException(
-            "this run has no segment id left for keyspace=" + keyspace + "; restart the server");
-      }
-    }
-    nextIdsByKeyspace.put(keyspace, segmentId + 1);
-    return segmentId;
+    return nextSegmentId++;
   }
 
   /** Returns the segment if it exists and {@code retention} is new to it, else null. */
@@ -137,7 +103,6 @@ final class SegmentCatalog {
         .forEach(tableId -> segmentIndex.remove(createIndexKey(keyspace, tableId)));
     droppedSegments.addAll(getSegments(keyspace).values());
     segmentsByKeyspace.remove(keyspace);
-    nextIdsByKeyspace.remove(keyspace);
     cachedEntries = null;
   }
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The current runs of one segment. It is guarded by the {@link RunCatalog}. */
 final class SegmentRuns {
@@ -14,13 +15,25 @@ final class SegmentRuns {
 
   final long id;
 
-  /** Immutable, and in no order. */
+  /** The checkpointed runs, which the manifest lists and compactions merge. Immutable. */
   List<Run> runs = List.of();
+
+  /**
+   * The runs of later flushes, which only reads see. Their rows may not be in the synced log yet,
+   * so a crash must discard them.
+   */
+  final List<Run> uncheckpointedRuns = new ArrayList<>();
 
   Retention retention;
 
   /** The number of the last flush that has started. */
   long lastSequence;
+
+  /**
+   * The number of the last flush with a delete or a removal, or 0. No tombstone need be left of it,
+   * because a later put may have replaced that.
+   */
+  long deleteSequence;
 
   /** How much has changed since the {@link GarbageEstimator} has last sampled it. */
   long changedBytes;
@@ -63,6 +76,12 @@ final class SegmentRuns {
 
   static long getGroupKey(Run run) {
     return run.getLabel().removals() ? Long.MIN_VALUE : run.getLabel().windowEndMicros();
+  }
+
+  List<Run> listAllRuns() {
+    return uncheckpointedRuns.isEmpty()
+        ? runs
+        : Stream.concat(runs.stream(), uncheckpointedRuns.stream()).toList();
   }
 
   /** Returns the estimate for the window of {@code run}. */

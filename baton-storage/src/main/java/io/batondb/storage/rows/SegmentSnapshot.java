@@ -13,7 +13,7 @@ final class SegmentSnapshot {
   private final long lastFlushNumber;
 
   /** Null until the flush {@code lastFlushNumber} has completed. */
-  private @Nullable Shared<? extends SegmentView> view;
+  private @Nullable Shared<RunView> view;
 
   private boolean released;
 

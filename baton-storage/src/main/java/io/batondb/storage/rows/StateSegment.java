@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
-import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowKeys;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,7 +56,7 @@ final class StateSegment {
       row.wrapValue(value, 0, value.length);
       writer.addRow(row);
     }
-    return writer.finishRun(new RunDescriptor.Label(sequence, ExpiryRule.NEVER, false, 0));
+    return writer.finishRun(RunDescriptor.Label.forFlush(sequence, false, 0));
   }
 
   /**
@@ -67,32 +66,48 @@ final class StateSegment {
    */
   static Map<Integer, byte[]> readStates(RunView view, Path directory, long heapBytes)
       throws IOException {
-    long stateBytes = 0;
-    Map<Integer, byte[]> states = new HashMap<>();
+    var states = new Collector(heapBytes);
     for (RunView.Cursor cursor = view.openCursor(KeyInterval.ALL, RETENTION); cursor.advance(); ) {
       StoredRow row = cursor.getRow();
-      int length = row.getValueLength() - RowFormat.VALUE_HEADER_BYTES;
-      stateBytes += length;
-      if (row.getKind() == RowFormat.KIND_PUT
-          && stateBytes * MIN_HEAP_PER_STATE_BYTE <= heapBytes) {
-        int offset = row.getValueOffset() + RowFormat.VALUE_HEADER_BYTES;
-        states.put(
+      if (row.getKind() == RowFormat.KIND_PUT) {
+        states.addState(
             RowFormat.getInt(row.copyOrderedKey(), STATE_KEY_OFFSET),
-            Arrays.copyOfRange(row.getValueData(), offset, offset + length));
+            Arrays.copyOfRange(
+                row.getValueData(),
+                row.getValueOffset() + RowFormat.VALUE_HEADER_BYTES,
+                row.getValueOffset() + row.getValueLength()));
       }
     }
-    requireHeap(stateBytes, directory, heapBytes);
-    return states;
+    return states.getStates(directory);
   }
 
-  static void requireHeap(long stateBytes, Path directory, long heapBytes) throws IOException {
-    long minHeapBytes = stateBytes * MIN_HEAP_PER_STATE_BYTE;
-    if (minHeapBytes > heapBytes) {
-      // Some collectors report up to a ninth less than -Xmx.
-      throw new IOException(
-          "the producers' cursors in directory=%s take stateBytes=%d, which is too much for heapBytes=%d. Start the server with BATON_JAVA_OPTIONS=-Xmx%dm or more; its data is intact"
-              .formatted(
-                  directory, stateBytes, heapBytes, Math.ceilDiv(minHeapBytes * 9 / 8, 1 << 20)));
+  /** Collects states while they fit into the heap, and then only counts their size. */
+  static final class Collector {
+    private final Map<Integer, byte[]> states = new HashMap<>();
+    private final long heapBytes;
+    private long stateBytes;
+
+    Collector(long heapBytes) {
+      this.heapBytes = heapBytes;
+    }
+
+    void addState(int stateKey, byte[] state) {
+      stateBytes += state.length;
+      if (stateBytes * MIN_HEAP_PER_STATE_BYTE <= heapBytes) {
+        states.put(stateKey, state);
+      }
+    }
+
+    Map<Integer, byte[]> getStates(Path directory) throws IOException {
+      long minHeapBytes = stateBytes * MIN_HEAP_PER_STATE_BYTE;
+      if (minHeapBytes > heapBytes) {
+        // Some collectors report up to a ninth less than -Xmx.
+        throw new IOException(
+            "the producers' cursors in directory=%s take stateBytes=%d, which is too much for heapBytes=%d. Start the server with BATON_JAVA_OPTIONS=-Xmx%dm or more; its data is intact"
+                .formatted(
+                    directory, stateBytes, heapBytes, Math.ceilDiv(minHeapBytes * 9 / 8, 1 << 20)));
+      }
+      return states;
     }
   }
 }

@@ -3,8 +3,6 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.storage.rows.table.TableWriter;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +37,7 @@ final class StoredRow {
     return Arrays.compareUnsigned(keyData, keyOffset, keyEnd, orderedKey, 0, orderedKey.length);
   }
 
-  /**
-   * Returns whether this mutation replaces {@code earlier}, by the rule of RocksDB's {@code max}
-   * merge operator.
-   */
+  /** Returns whether this mutation replaces {@code earlier}: the bytewise greater value wins. */
   boolean supersedes(StoredRow earlier) {
     return earlier.getKind() == RowFormat.KIND_REMOVAL
         || Arrays.compareUnsigned(
@@ -137,17 +132,6 @@ final class StoredRow {
     return Arrays.copyOfRange(keyData, keyOffset, keyEnd);
   }
 
-  byte[] copyFileKey(long segmentId) {
-    return RowFormat.createFileKey(segmentId, keyData, keyOffset, keyEnd - keyOffset);
-  }
-
-  /** Completes the entry of {@code writer} whose key has the segment id so far. */
-  void writeTo(TableWriter writer, TableWriter.Operation operation) throws IOException {
-    writer
-        .appendToKey(keyData, keyOffset, keyEnd - keyOffset)
-        .finishEntry(operation, valueData, valueOffset, valueEnd - valueOffset);
-  }
-
   /** Returns the row key. */
   byte[] appendTo(RowBlock.Builder page, boolean tombstone) {
     byte[] value =
@@ -188,13 +172,5 @@ final class StoredRow {
 
   int getByteCount() {
     return keyEnd - keyOffset + valueEnd - valueOffset;
-  }
-
-  /** Returns the value of a tombstone with this row's version and position. */
-  byte[] copyAsTombstone() {
-    byte[] value =
-        Arrays.copyOfRange(valueData, valueOffset, valueOffset + RowFormat.VALUE_HEADER_BYTES);
-    value[RowFormat.KIND_OFFSET] = RowFormat.KIND_TOMBSTONE;
-    return value;
   }
 }

@@ -37,6 +37,11 @@ record WindowWriter(
     return rule != null && rule.isMonotonic() ? TimeUnit.MICROSECONDS.convert(rule.getTtl()) : 0;
   }
 
+  static boolean hasBegunToExpire(Label label, Retention retention) {
+    return retention.isForgotten(
+        label.windowEndMicros() - getTtlMicros(retention) / WINDOWS_PER_TTL);
+  }
+
   /** Splits the rows by window if {@code label} has none. Each pass opens a new source. */
   List<Run> writeRuns(Supplier<RowSource> openSource, Label label) throws IOException {
     long ttlMicros =

@@ -12,7 +12,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import org.rocksdb.RocksDBException;
 
 /**
  * The row store's threads, and the hand-off of their results to the owner thread.
@@ -29,7 +28,7 @@ final class Workers implements AutoCloseable {
   private final AtomicBoolean stopped = new AtomicBoolean();
 
   interface Task {
-    void run() throws IOException, RocksDBException, InterruptedException;
+    void run() throws IOException, InterruptedException;
   }
 
   Workers(Executor owner, Consumer<Throwable> onFatal, StoreDirectory directory) {
@@ -65,6 +64,7 @@ final class Workers implements AutoCloseable {
     var pool =
         new ScheduledThreadPoolExecutor(
             threadCount, factory, new ThreadPoolExecutor.DiscardPolicy());
+    pool.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     executors.add(pool);
     return pool;
   }
@@ -80,7 +80,6 @@ final class Workers implements AutoCloseable {
         if (stopped.compareAndSet(false, true)) {
           onFatal.accept(
               switch (failure) {
-                case RocksDBException cause -> directory.translateFailure(cause);
                 case CorruptRowStoreException cause -> cause;
                 case IOException cause -> directory.wrapFailure(cause);
                 default -> failure;

@@ -21,6 +21,7 @@ final class WriteBuffer {
   private final RowArena arena;
   private final HashIndex index;
   private final IdSet tableIds = new IdSet();
+  private final IdSet tableIdsWithDeletes = new IdSet();
   private volatile SortedPrefix sortedPrefix;
 
   /** The first {@code rowCount} rows of the arena. */
@@ -40,6 +41,17 @@ final class WriteBuffer {
   /** Returns whether {@code tableId} is new to this buffer. Only the owner thread calls this. */
   boolean addTable(int tableId) {
     return !tableIds.containsId(tableId) && tableIds.add((long) tableId);
+  }
+
+  /** Records a delete or a removal. Only the owner thread calls this. */
+  void recordDelete(int tableId) {
+    if (!hasDeletes(tableId)) {
+      tableIdsWithDeletes.add((long) tableId);
+    }
+  }
+
+  boolean hasDeletes(int tableId) {
+    return tableIdsWithDeletes.containsId(tableId);
   }
 
   RowArena getArena() {

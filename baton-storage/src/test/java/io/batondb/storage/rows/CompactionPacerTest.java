@@ -31,9 +31,9 @@ final class CompactionPacerTest {
 
   @Test
   void backlogLiftsTheLimit() {
-    assertThat(advanceSeconds(1, 0, CompactionPacer.MAX_PACED_LEVEL0_FILES))
+    assertThat(advanceSeconds(1, 0, CompactionPacer.MAX_PACED_RUN_COUNT))
         .isEqualTo(CompactionPacer.MIN_BYTES_PER_SECOND);
-    assertThat(advanceSeconds(0, 0, CompactionPacer.MAX_PACED_LEVEL0_FILES + 1))
+    assertThat(advanceSeconds(0, 0, CompactionPacer.MAX_PACED_RUN_COUNT + 1))
         .isEqualTo(CompactionPacer.UNLIMITED_BYTES_PER_SECOND);
   }
 }

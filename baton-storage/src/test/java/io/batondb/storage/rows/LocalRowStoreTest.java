@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class LocalRowStoreTest {
   private static final int BUFFER_BYTES = 1 << 20;
+  private static final int NEIGHBOR_COUNT = 8;
 
   @TempDir Path directory;
 
@@ -227,13 +228,13 @@ final class LocalRowStoreTest {
   }
 
   @Test
-  void droppedSegmentFreesItsSpaceInASharedFamily() {
-    for (int keyspace = 0; keyspace < FamilyName.SHARD_COUNT; keyspace++) {
+  void droppedSegmentFreesItsSpaceInASharedFile() {
+    for (int keyspace = 0; keyspace < NEIGHBOR_COUNT; keyspace++) {
       store.write(keyspace, createRows(1, 0, 10, 10));
     }
-    store.write(FamilyName.SHARD_COUNT, createRows(1, 0, 900, 1000));
+    store.write(NEIGHBOR_COUNT, createRows(1, 0, 900, 1000));
     driver.checkpointStates(Map.of());
-    store.dropKeyspace(FamilyName.SHARD_COUNT);
+    store.dropKeyspace(NEIGHBOR_COUNT);
     driver.checkpointStates(Map.of());
 
     driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
@@ -256,16 +257,14 @@ final class LocalRowStoreTest {
   @Test
   void compactionKeepsTheHighestVersionAndBoundsTheFileCount() {
     byte[] key = StoreDriver.createKey(1, 0);
-    int checkpointCount = 6 * RocksOptions.SORTED_RUN_TARGET;
+    int checkpointCount = 150;
     for (int version = checkpointCount; version > 0; version--) {
       var rows = new RowBlock.Builder();
       rows.add(key, new byte[version], version);
       store.write(0, List.of(new RowBatch(TABLE_ID, checkpointCount - version, 1, rows.build())));
       driver.checkpointStates(Map.of(0, new byte[1]));
     }
-    // The rows and the metadata each have a column family.
-    driver.runUntil(
-        () -> TestRows.listTableFiles(directory).size() <= 2 * 2 * RocksOptions.SORTED_RUN_TARGET);
+    driver.runUntil(() -> TestRows.listTableFiles(directory).size() <= 30);
     assertThat(RowModel.formatRows(driver.readPage(0, SCAN).rows()))
         .singleElement()
         .asString()

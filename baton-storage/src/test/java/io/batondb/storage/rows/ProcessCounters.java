@@ -71,8 +71,7 @@ record ProcessCounters(long cpuNanos, long readCallCount, long diskReadBytes, lo
 
   /** Removes the files of {@code directory} from the page cache. */
   static void evictFiles(Path directory) throws IOException {
-    for (File file :
-        directory.toFile().listFiles(file -> !file.getName().equalsIgnoreCase("lock"))) {
+    for (File file : directory.toFile().listFiles(file -> !file.getName().endsWith(".lock"))) {
       try (Arena arena = Arena.ofConfined()) {
         int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.getPath()), 0);
         if (descriptor >= 0) {

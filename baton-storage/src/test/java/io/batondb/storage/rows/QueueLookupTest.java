@@ -188,12 +188,11 @@ final class QueueLookupTest {
   }
 
   @Test
-  void lookupsPassTheDeletesOfASweep() {
-    int deleteCount = 2 * FileView.MAX_SKIPPED_ENTRIES;
+  void lookupsSeeAPutAmongTombstonesThatHaveBeenCollected() {
+    int deleteCount = 8192;
     writeRows(0, deleteCount, true);
     writeRows(deleteCount, 10, false);
     driver.checkpointStates(Map.of());
-    // The snapshot delays the compaction that would remove the deletes.
     driver.getStore().openSnapshot(0);
     driver.getStore().setRetention(0, TABLE_ID, new Retention(null, 0, version));
     RowQuery query = TestRows.createLookup(1, 10, false);

@@ -27,10 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Flipped bits in a store whose row files are each shared by three keyspaces. */
+/** Flipped bits in a store whose keyspaces share the file of one flush. */
 final class RowDamageTest {
   private static final int BUFFER_BYTES = 4 << 20;
-  private static final int KEYSPACE_COUNT = 3 * FamilyName.SHARD_COUNT;
+  private static final int KEYSPACE_COUNT = 24;
   private static final int ROW_COUNT = 200;
   private static final int VALUE_BYTES = 200;
 
@@ -118,7 +118,7 @@ final class RowDamageTest {
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       assertThat(driver.getStore().getRecoveredState(0)).containsExactly(7);
       verifyReads(driver, expectedRows);
-      assertThat(listDamagedKeyspaces(driver).size()).isLessThanOrEqualTo(3);
+      assertThat(listDamagedKeyspaces(driver).size()).isLessThanOrEqualTo(1);
       replaceDamagedKeyspaces(driver);
       verifyReads(driver, expectedRows);
       assertThat(listDamagedKeyspaces(driver)).isEmpty();
@@ -141,7 +141,6 @@ final class RowDamageTest {
       assertThat(file).exists();
       replaceDamagedKeyspaces(driver);
       verifyReads(driver, expectedRows);
-      // After a restart, the next compaction finds the damaged file again.
       compactUntil(driver, () -> !file.exists());
       verifyReads(driver, expectedRows);
       assertThat(listDamagedKeyspaces(driver)).isEmpty();
@@ -166,8 +165,8 @@ final class RowDamageTest {
   void scrubFindsTheDamagedKeyspaceWithoutAReadOrAWrite() throws IOException {
     List<Object> expectedRows = createStore();
     File file = damageMiddleOfLargestFile();
-    List<File> intactFiles = TestRows.listTableFiles(directory).subList(1, FamilyName.SHARD_COUNT);
-    var settings = new RowStoreSettings(BUFFER_BYTES, 8 << 20, 2, 2, 0, Duration.ZERO);
+    var settings =
+        new RowStoreSettings(BUFFER_BYTES, 8 << 20, 2, 2, 0, Duration.ZERO, Duration.ofDays(1));
 
     try (var driver = new StoreDriver(directory, settings)) {
       driver.runUntil(() -> !listDamagedKeyspaces(driver).isEmpty());
@@ -177,12 +176,11 @@ final class RowDamageTest {
       driver.runUntil(() -> !file.exists());
       verifyReads(driver, expectedRows);
       assertThat(listDamagedKeyspaces(driver)).isEmpty();
-      assertThat(intactFiles).as("the files that need no copy").allMatch(File::exists);
     }
   }
 
   @Test
-  void removedRowDoesNotReturnFromADamagedFamily() throws IOException {
+  void removedRowDoesNotReturnFromADamagedFile() throws IOException {
     createStore();
     File file = damageMiddleOfLargestFile();
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
@@ -201,7 +199,7 @@ final class RowDamageTest {
     }
   }
 
-  /** Flushes unchanged rows to every family, which makes RocksDB compact them. */
+  /** Flushes unchanged rows to every keyspace, which makes the store merge them. */
   private static void compactUntil(StoreDriver driver, BooleanSupplier condition) {
     driver.runUntil(() -> {
       for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {

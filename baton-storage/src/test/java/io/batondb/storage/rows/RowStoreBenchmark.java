@@ -137,7 +137,7 @@ public final class RowStoreBenchmark {
     System.out.printf(
         "flushMicros=%.2f compactionMicros=%.2f collectorMicros=%.2f compilerMicros=%.2f ",
         sumThreadNanos("rows-flush.*") / 1e3 / rowCount,
-        sumThreadNanos("(rocksdb:|rows-reclaim|rows-sweep).*") / 1e3 / rowCount,
+        sumThreadNanos("rows-(compact|catalog|sample).*") / 1e3 / rowCount,
         sumThreadNanos("(GC|G1) .*") / 1e3 / rowCount,
         sumThreadNanos("C[12] Compiler.*") / 1e3 / rowCount);
   }

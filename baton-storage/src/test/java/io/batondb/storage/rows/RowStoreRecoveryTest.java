@@ -6,16 +6,15 @@ import static io.batondb.storage.rows.TestRows.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,7 +137,7 @@ final class RowStoreRecoveryTest {
 
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       assertThat(driver.findPage(0, SCAN)).isEmpty();
-      for (int keyspace = 0; keyspace <= FamilyName.SHARD_COUNT; keyspace++) {
+      for (int keyspace = 0; keyspace <= 8; keyspace++) {
         driver.getStore().write(keyspace, createRows(2, 0, 10, 50));
       }
       driver.checkpointStates(Map.of());
@@ -147,55 +146,35 @@ final class RowStoreRecoveryTest {
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       assertThat(driver.getStore().isDamaged(0)).isTrue();
       assertThat(driver.findPage(0, createLookup(2, 10, false))).isEmpty();
-      for (int keyspace = 1; keyspace <= FamilyName.SHARD_COUNT; keyspace++) {
+      for (int keyspace = 1; keyspace <= 8; keyspace++) {
         assertThat(driver.readPage(keyspace, SCAN).rows().rowCount()).isEqualTo(10);
       }
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"missingCurrent", "missingManifest", "damagedManifest", "emptyManifest"})
+  @ValueSource(
+      strings = {
+        "missingManifest",
+        "damagedManifest",
+        "emptyManifest",
+        "missingStates",
+        "damagedStates"
+      })
   void damagedMetadataIsReportedAtOpen(String damage) throws IOException {
     createStoreWithRows();
-    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).trim());
+    Path manifest = directory.resolve(Manifest.FILE_NAME);
+    Path states = TestRows.listTableFiles(directory).getLast().toPath();
     switch (damage) {
-      case "missingCurrent" -> Files.delete(directory.resolve("CURRENT"));
       case "missingManifest" -> Files.delete(manifest);
       case "damagedManifest" -> invertByte(manifest, Files.size(manifest) - 10);
+      case "missingStates" -> Files.delete(states);
+      case "damagedStates" -> invertByte(states, 0);
       default -> Files.write(manifest, new byte[0]);
     }
     assertThatThrownBy(this::openAndClose)
         .isInstanceOf(CorruptRowStoreException.class)
         .hasMessageContaining(directory.toString());
-  }
-
-  /** The file system has saved the MANIFEST's new length, but not the append's last sector. */
-  @Test
-  void tornLastManifestRecordCostsOnlyItsCheckpoint() throws IOException {
-    createStoreWithRows();
-    Path manifest;
-    int checkpointNumber = 0;
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).trim());
-      driver.checkpointStates(createStates(++checkpointNumber));
-      // Each checkpoint appends one record. The last one must have its header in an earlier sector.
-      long previousBytes;
-      long sectorStart;
-      do {
-        previousBytes = Files.size(manifest);
-        driver.checkpointStates(createStates(++checkpointNumber));
-        sectorStart = Files.size(manifest) / 512 * 512;
-      } while (sectorStart < previousBytes + 8 || sectorStart > Files.size(manifest) - 8);
-    }
-    byte[] contents = Files.readAllBytes(manifest);
-    Arrays.fill(contents, contents.length / 512 * 512, contents.length, (byte) 0);
-    Files.write(manifest, contents);
-
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      assertThat(getCheckpointNumber(driver)).isEqualTo(checkpointNumber - 1);
-      assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
-          .isEqualTo(1000);
-    }
   }
 
   @Test
@@ -209,56 +188,24 @@ final class RowStoreRecoveryTest {
   }
 
   @Test
-  void refusedOpenKeepsTheStagingFilesOfTheRunningStore() throws IOException {
+  void unlistedFileIsDeletedOnlyByAnOpenThatHoldsTheLock() throws IOException {
+    Path unlistedFile = directory.resolve(RunFiles.formatName(7));
     try (var _ = new StoreDriver(directory, BUFFER_BYTES)) {
-      Path stagingFile = Files.createFile(new StoreDirectory(directory).getStagingFile(7));
+      Files.createFile(unlistedFile);
       assertThatThrownBy(this::openAndClose).hasMessageContaining("lock");
-      assertThat(stagingFile).exists();
+      assertThat(unlistedFile).exists();
     }
-  }
-
-  /** A crash during an ingestion leaves the staging file as a hard link to the ingested one. */
-  @Test
-  void openDeletesStagingFilesAndKeepsTheirLinkedRows() throws IOException {
-    Path table = createStoreWithRows();
-    var storeDirectory = new StoreDirectory(directory);
-    Files.createLink(storeDirectory.getStagingFile(0), table);
-    Files.write(storeDirectory.getStagingFile(12), new byte[100]);
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
-      assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
-          .isEqualTo(1000);
-    }
-  }
-
-  /** A failed sync of the MANIFEST leaves the file's record, and only its staging link. */
-  @Test
-  void openRestoresEachFileThatAFailedIngestionHasDeleted() throws IOException {
-    createStoreWithRows();
-    Path stagingFile = new StoreDirectory(directory).getStagingFile(5);
-    String[] names = directory.toFile().list((_, name) -> name.endsWith(".sst"));
-    assertThat(names).as("files of rows and of metadata").hasSizeGreaterThan(1);
-
-    for (String name : names) {
-      Files.move(directory.resolve(name), stagingFile);
-      Files.write(
-          new StoreDirectory(directory).getStagingFile(4), new byte[(int) Files.size(stagingFile)]);
-      try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-        assertThat(driver.getStore().getRecoveredState(0)).hasSize(1);
-        assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
-            .isEqualTo(1000);
-        assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
-      }
-    }
+    openAndClose();
+    assertThat(unlistedFile).doesNotExist();
   }
 
   @Test
-  void similarStagingFileDoesNotHideALostFile(@TempDir Path otherDirectory) throws IOException {
+  void similarFileDoesNotHideALostFile(@TempDir Path otherDirectory) throws IOException {
     Path table = createStoreWithRows();
     Path similarTable = createStoreWithRows(otherDirectory);
     assertThat(similarTable).hasSize(Files.size(table));
     Files.delete(table);
-    Files.move(similarTable, new StoreDirectory(directory).getStagingFile(5));
+    Files.move(similarTable, table);
 
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       assertThat(driver.findPage(0, SCAN)).isEmpty();
@@ -266,16 +213,16 @@ final class RowStoreRecoveryTest {
   }
 
   @Test
-  void failedShardOfAFlushCheckpointsNoState() throws IOException {
-    try (var driver = new StoreDriver(directory, 4 << 20)) {
+  void failedTaskOfAFlushCheckpointsNoState() throws IOException {
+    try (var driver = new StoreDriver(directory, 64 << 10)) {
       driver.checkpointStates(createStates(1));
-      // The open and the checkpoint have used the indexes 0 and 1, so a shard's file is next.
-      Files.createFile(new StoreDirectory(directory).getStagingFile(2));
-      for (int keyspace = 0; keyspace < FamilyName.SHARD_COUNT; keyspace++) {
+      // The states have the first file, so the third one is that of the flush's second task.
+      Files.createDirectory(directory.resolve(RunFiles.formatName(3)));
+      for (int keyspace = 0; keyspace < 3; keyspace++) {
         driver.getStore().write(keyspace, createRows(1, 0, 100, 50));
       }
       assertThatThrownBy(() -> driver.checkpointStates(createStates(2)))
-          .hasRootCauseInstanceOf(FileAlreadyExistsException.class);
+          .hasRootCauseInstanceOf(FileSystemException.class);
     }
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       assertThat(getCheckpointNumber(driver)).isEqualTo(1);
@@ -285,10 +232,11 @@ final class RowStoreRecoveryTest {
   @Test
   void unknownFormatVersionIsRefusedButIsNotCorruption() throws Exception {
     createStoreWithRows();
-    try (var options = new RocksOptions(RowStoreSettings.forHeap(64 << 20));
-        var database = options.openDatabase(directory, new ArrayList<>())) {
-      database.put(new byte[TableWriter.PREFIX_BYTES], new byte[] {0, 0, 0, 99});
-    }
+    ByteBuffer contents = ByteBuffer.allocate(2 * Integer.BYTES).putInt(99);
+    var checksum = new CRC32C();
+    checksum.update(contents.array(), 0, Integer.BYTES);
+    Files.write(
+        directory.resolve(Manifest.FILE_NAME), contents.putInt((int) checksum.getValue()).array());
     assertThatThrownBy(this::openAndClose)
         .isExactlyInstanceOf(IOException.class)
         .hasMessageContaining("formatVersion=99");

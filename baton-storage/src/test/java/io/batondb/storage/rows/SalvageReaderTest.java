@@ -28,6 +28,8 @@ final class SalvageReaderTest {
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int KEY_COUNT = 4000;
   private static final int FILE_COUNT = 2;
+  private static final RowStoreSettings NO_COMPACTION =
+      new RowStoreSettings(BUFFER_BYTES, 8 << 20, 2, 2).withDiskReserve(1L << 60);
   private static final HexFormat HEX = HexFormat.of();
 
   @TempDir Path directory;
@@ -43,7 +45,8 @@ final class SalvageReaderTest {
   void everyRowOutsideTheReportedGapsIsSalvagedWithItsLastVersion(int partitionKeyCount)
       throws IOException {
     var random = new SplittableRandom(partitionKeyCount);
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+    // Without free space, the store merges no file.
+    try (var driver = new StoreDriver(directory, NO_COMPACTION)) {
       for (int version = 1; version <= FILE_COUNT; version++) {
         writeRandomRows(driver, random, partitionKeyCount, version);
         driver.checkpointStates(Map.of());
@@ -78,9 +81,8 @@ final class SalvageReaderTest {
     }
   }
 
-  /** The ingestion of a removal reads the blocks that it overlaps, and fails at a damaged one. */
   @Test
-  void rowWhoseRemovalHasFailedIsNotSalvaged() throws IOException {
+  void rowThatWasRemovedFromADamagedRunIsNotSalvaged() throws IOException {
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       writeRandomRows(driver, new SplittableRandom(1), 1, 1);
       driver.checkpointStates(Map.of());

@@ -63,7 +63,7 @@ final class ScaleModel {
 
   private static final String LOOKUP_THREADS = "rows-lookup.*";
   private static final String FLUSH_THREADS = "rows-flush.*";
-  private static final String COMPACTION_THREADS = "(rocksdb:|rows-(reclaim|sweep|compact)).*";
+  private static final String COMPACTION_THREADS = "rows-(compact|catalog).*";
 
   private final Path directory;
   private final ScaleWorkload workload =
@@ -93,17 +93,10 @@ final class ScaleModel {
   }
 
   private void openStore() throws IOException {
-    FileEngine.Opener opener =
-        switch (System.getProperty("engine", "runs")) {
-          case "shared" -> FamilyEngine::open;
-          case "partitioned" -> PartitionFamilyEngine::open;
-          default -> RunEngine::open;
-        };
     store =
         LocalRowStore.open(
             directory,
             SETTINGS,
-            opener,
             ownerTasks::add,
             failure ->
                 ownerTasks.add(() -> {
@@ -343,10 +336,7 @@ final class ScaleModel {
   }
 
   private List<File> listFiles() {
-    return List.of(
-        directory
-            .toFile()
-            .listFiles((_, name) -> name.endsWith(".sst") || RunFiles.isRunFile(name)));
+    return List.of(directory.toFile().listFiles((_, name) -> RunFiles.isRunFile(name)));
   }
 
   /** Without an {@code output}, it only fills the page cache. */

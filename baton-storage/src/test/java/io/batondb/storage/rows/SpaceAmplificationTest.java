@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -27,13 +26,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
-/** The families, files and bytes that many tables and overwritten rows take. */
+/** The files and bytes that many tables and overwritten rows take. */
 final class SpaceAmplificationTest {
-  private static final int KEYSPACE_COUNT = FamilyName.SHARD_COUNT;
+  private static final int KEYSPACE_COUNT = 8;
   private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
   private static final long START_MICROS = 20_000 * DAY_MICROS;
 
@@ -72,17 +68,6 @@ final class SpaceAmplificationTest {
     }
   }
 
-  /** Closes the store, because the manifest must not change while it is read. */
-  private List<FamilyName> closeAndListFamilies() throws RocksDBException {
-    driver.close();
-    try (var options = new Options()) {
-      return RocksDB.listColumnFamilies(options, directory.toString()).stream()
-          .map(FamilyName::parse)
-          .filter(Objects::nonNull)
-          .toList();
-    }
-  }
-
   @ParameterizedTest(name = "symbolCount={0}, valueBytes={1}")
   @CsvSource({"2, 4000", "10, 4000", "256, 4000", "10, 100", "256, 20", "256, 0"})
   void estimateOfAMergeCoversItsFlushedFiles(int symbolCount, int valueBytes) throws Exception {
@@ -109,7 +94,7 @@ final class SpaceAmplificationTest {
   }
 
   @Test
-  void tablesWithDifferentTtlsShareTheirWindowsAndExpireSeparately() throws Exception {
+  void tablesWithDifferentTtlsShareTheirFilesAndExpireSeparately() throws Exception {
     driver = new StoreDriver(directory, 16 << 20);
     List<ExpiryRule> rules =
         IntStream.range(30, 230)
@@ -120,7 +105,8 @@ final class SpaceAmplificationTest {
     }
     driver.checkpointStates(Map.of());
     long fullBytes = TestRows.sumTableFileBytes(directory);
-    assertThat(closeAndListFamilies()).hasSizeLessThan(40);
+    assertThat(TestRows.listTableFiles(directory)).hasSizeLessThan(4);
+    driver.close();
 
     driver = new StoreDriver(directory, 16 << 20);
     // Half of the rows have expired at this time.
@@ -139,49 +125,13 @@ final class SpaceAmplificationTest {
     }
   }
 
-  @Test
-  void largeTableMovesToShardedWindowsAndStaysThereAfterARestart() throws Exception {
-    ExpiryRule rule = TestRows.createRule(Duration.ofDays(30), null);
-    for (int run = 0; run < 2; run++) {
-      driver = new StoreDriver(directory, 128 << 10);
-      writeRows(1, rule, run == 0 ? 400 : 1, 200, START_MICROS + run * 10L * DAY_MICROS);
-      driver.checkpointStates(Map.of());
-      verifyRows(1, Retention.NONE);
-      driver.close();
-    }
-    assertThat(closeAndListFamilies())
-        .filteredOn(name -> name.endMicros() > START_MICROS + 40 * DAY_MICROS)
-        .extracting(FamilyName::shard)
-        .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
-  }
-
-  @Test
-  void largeTableMovesToShardedWindowsBesideSmallTablesInTheSameBuffers() throws Exception {
-    ExpiryRule rule = TestRows.createRule(Duration.ofDays(30), null);
-    driver = new StoreDriver(directory, 1 << 20);
-    for (int flush = 0; flush < 16; flush++) {
-      for (int tableId = 0; tableId < 3; tableId++) {
-        for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
-          RowBlock rows =
-              TestRows.createRows(flush, 0, tableId == 1 ? 50 : 1, 1000).getFirst().rows();
-          driver.getStore().write(keyspace, List.of(new RowBatch(tableId, 0, START_MICROS, rows)));
-          driver.getStore().setRetention(keyspace, tableId, new Retention(rule, 0, 0));
-        }
-      }
-      driver.checkpointStates(Map.of());
-    }
-    assertThat(closeAndListFamilies())
-        .extracting(FamilyName::shard)
-        .contains(0, 1, 2, 3, 4, 5, 6, 7);
-  }
-
   /**
-   * A rewind replaces a row in a later window by one in an earlier window, which a sweep reads
+   * A rewind replaces a row in a later window by one in an earlier window, which a compaction reads
    * meanwhile.
    */
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("io.batondb.storage.rows.QueueLookupTest#generateSeeds")
-  void sweepsDuringReloadsAndRewindsChangeNoRow(long seed) throws IOException {
+  void compactionsDuringReloadsAndRewindsChangeNoRow(long seed) throws IOException {
     var choices = new SplittableRandom(seed);
     driver = new StoreDriver(directory, 16 << 20);
     ExpiryRule rule = TestRows.createRule(Duration.ofDays(100), null);

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * test allows it.
  */
 final class StoreDriver implements AutoCloseable {
-  private static final long TIMEOUT_SECONDS = 60;
+  private static final long TIMEOUT_SECONDS = Long.getLong("baton.rows.timeoutSeconds", 60);
 
   private final BlockingDeque<Runnable> ownerTasks = new LinkedBlockingDeque<>();
 
@@ -38,10 +38,10 @@ final class StoreDriver implements AutoCloseable {
   }
 
   StoreDriver(Path directory, RowStoreSettings settings) throws IOException {
-    this(directory, settings, Boolean.getBoolean("runs") ? RunEngine::open : FamilyEngine::open);
+    this(directory, settings, LocalRunDirectory::new);
   }
 
-  StoreDriver(Path directory, RowStoreSettings settings, FileEngine.Opener opener)
+  StoreDriver(Path directory, RowStoreSettings settings, LocalRowStore.DirectoryOpener opener)
       throws IOException {
     store =
         LocalRowStore.open(

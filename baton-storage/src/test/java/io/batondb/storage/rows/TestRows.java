@@ -90,9 +90,9 @@ final class TestRows {
         false);
   }
 
-  /** Returns the table files in {@code directory}, the largest first. */
+  /** Returns the run files in {@code directory}, the largest first. */
   static List<File> listTableFiles(Path directory) {
-    return Arrays.stream(directory.toFile().listFiles((_, name) -> name.endsWith(".sst")))
+    return Arrays.stream(directory.toFile().listFiles((_, name) -> RunFiles.isRunFile(name)))
         .map(file -> Map.entry(file, file.length()))
         .sorted(Map.Entry.<File, Long>comparingByValue().reversed())
         .map(Map.Entry::getKey)

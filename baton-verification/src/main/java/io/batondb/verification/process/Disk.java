@@ -117,7 +117,7 @@ public record Disk(ProcessDeployment deployment, String server) {
     try (Stream<Path> files = Files.list(getPath().resolve("rows"))) {
       return files
           .filter(
-              file -> file.toString().endsWith(".sst") && file.toFile().length() > LARGE_FILE_BYTES)
+              file -> file.toString().endsWith(".run") && file.toFile().length() > LARGE_FILE_BYTES)
           .sorted()
           .toList();
     }

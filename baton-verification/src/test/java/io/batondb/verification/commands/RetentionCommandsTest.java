@@ -112,7 +112,7 @@ final class RetentionCommandsTest {
         .filter(process -> process.kind() == ProcessKind.SERVER)
         .map(process ->
             new File(String.valueOf(process.dataDirectory()), "rows")
-                .listFiles((_, name) -> name.endsWith(".sst")))
+                .listFiles((_, name) -> name.endsWith(".run")))
         .mapToLong(files -> Stream.of(files).mapToLong(File::length).sum())
         .max()
         .orElseThrow();

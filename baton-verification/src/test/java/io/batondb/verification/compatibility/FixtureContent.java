@@ -164,8 +164,7 @@ final class FixtureContent {
   private static void waitForRowFiles(Path data) throws IOException, InterruptedException {
     for (String cluster : FixturePair.CLUSTERS) {
       File rows = data.resolve(cluster + "-1").resolve("rows").toFile();
-      Polling.Condition hasFiles =
-          () -> rows.list((_, name) -> name.endsWith(".sst")).length > TABLES.size() + 1;
+      Polling.Condition hasFiles = () -> rows.list((_, name) -> name.endsWith(".run")).length > 1;
       assertThat(Polling.waitUntil(FixturePair.TIMEOUT, hasFiles)).isTrue();
     }
   }

@@ -28,14 +28,14 @@ public final class RecordCompression {
    */
   private static final int MAX_EXPANSION = 4;
 
-  /** What a file adds to a row: above all its partition key's hash, its lengths and its filter. */
-  private static final long ROW_OVERHEAD_BYTES = 24;
+  /** What a file adds to a row: its position and its part of the filter. */
+  private static final long ROW_OVERHEAD_BYTES = 10;
 
   /** For a block's trailer and its entry in the index. */
-  private static final long BLOCK_OVERHEAD_BYTES = 128;
+  private static final long BLOCK_OVERHEAD_BYTES = 64;
 
   private static final int SAMPLE_COUNT = 8;
-  private static final int SAMPLE_BYTES = 8 << 10;
+  private static final int SAMPLE_BYTES = 4 << 10;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(ZstdCompressCtx::new);
@@ -94,8 +94,8 @@ public final class RecordCompression {
       int offset =
           rows.offset() + (firstOffset + count * (offsetCount / SAMPLE_COUNT)) % offsetCount;
       int length = FLUSH_COMPRESSOR.compress(rows.data(), offset, sampleBytes, output, 0);
-      // A flush compresses a block only if that saves an eighth.
-      frameBytes += length > sampleBytes - sampleBytes / 8 ? sampleBytes : length;
+      // A flush compresses a block only if that saves a sixteenth.
+      frameBytes += length > sampleBytes - sampleBytes / 16 ? sampleBytes : length;
       frameBytes += BLOCK_OVERHEAD_BYTES * sampleBytes / SAMPLE_BYTES;
     }
     return Math.ceilDiv(frameBytes * rows.length(), Math.max(1, SAMPLE_COUNT * sampleBytes))

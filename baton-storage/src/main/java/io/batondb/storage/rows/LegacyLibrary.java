@@ -11,10 +11,10 @@ import org.rocksdb.RocksDB;
  * Loads RocksDB's native library without leaving a copy in the temporary directory when the process
  * is killed.
  */
-final class RocksLibrary {
+final class LegacyLibrary {
   private static boolean loaded;
 
-  private RocksLibrary() {}
+  private LegacyLibrary() {}
 
   static synchronized void loadLibrary() throws IOException {
     if (loaded) {

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** The framing of RocksDB's MANIFEST: records, split into checksummed fragments at block ends. */
-final class ManifestRecords {
+final class LegacyManifestRecords {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int LENGTH_OFFSET = 4;
   private static final int TYPE_OFFSET = 6;
@@ -22,7 +22,7 @@ final class ManifestRecords {
   private int recordsEnd;
   private int fragmentsEnd;
 
-  ManifestRecords(byte[] contents) {
+  LegacyManifestRecords(byte[] contents) {
     this.contents = ByteBuffer.wrap(contents).order(ByteOrder.LITTLE_ENDIAN);
     while (isIntactFragment(fragmentsEnd)) {
       int type = contents[fragmentsEnd + TYPE_OFFSET];

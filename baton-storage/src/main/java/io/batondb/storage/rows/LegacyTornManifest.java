@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import io.batondb.storage.files.FileTrees;
-import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -10,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -24,29 +25,32 @@ import org.slf4j.LoggerFactory;
  * sectors, which read as zeros or stale bytes. RocksDB takes that record for corrupt, and ignores a
  * short one.
  */
-final class TornManifest {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TornManifest.class);
+final class LegacyTornManifest {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LegacyTornManifest.class);
   private static final int SECTOR_BYTES = 512;
 
-  private TornManifest() {}
+  /**
+   * The column family id in an ingested file's properties. A compaction's output has a real one.
+   */
+  private static final int UNKNOWN_FAMILY_ID = Integer.MAX_VALUE;
+
+  private LegacyTornManifest() {}
 
   /**
    * Truncates the torn end of each MANIFEST, and returns whether there was any. An intact record
    * may end in zeros too, so only an open that has found damage may call this.
    */
-  static boolean truncateTornAppend(StoreDirectory directory, RowStoreSettings settings)
-      throws IOException {
+  static boolean truncateTornAppend(StoreDirectory directory) throws IOException {
     boolean truncated = false;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.path(), "MANIFEST-*")) {
       for (Path file : files) {
         byte[] contents = Files.readAllBytes(file);
         int length = findWrittenLength(contents);
-        var records = new ManifestRecords(contents);
+        var records = new LegacyManifestRecords(contents);
         OptionalInt tailOffset = records.findInvalidTail();
         if (tailOffset.isPresent()
             && isCompleteManifest(
                 directory,
-                settings,
                 Arrays.copyOf(contents, tailOffset.getAsInt()),
                 records.hasRecordInTail())) {
           length = tailOffset.getAsInt();
@@ -72,14 +76,13 @@ final class TornManifest {
    *     merged its checkpoints with each other
    */
   private static boolean isCompleteManifest(
-      StoreDirectory directory, RowStoreSettings settings, byte[] prefix, boolean hasLaterRecords)
-      throws IOException {
+      StoreDirectory directory, byte[] prefix, boolean hasLaterRecords) throws IOException {
     Path trial = Files.createDirectories(directory.path().resolve("manifest-trial"));
-    try (var options = new RocksOptions(settings);
+    try (var options = LegacyStore.createOptions();
         DirectoryStream<Path> tables = Files.newDirectoryStream(directory.path(), "*.sst")) {
       Files.write(trial.resolve("MANIFEST-000001"), prefix);
       Files.writeString(trial.resolve("CURRENT"), "MANIFEST-000001\n");
-      Set<String> missingNames = new HashSet<>(options.listTableNames(trial));
+      Set<String> missingNames = new HashSet<>(listTableNames(trial));
       for (Path table : tables) {
         if (!missingNames.remove(table.getFileName().toString())
             && !hasStagingLink(directory, table)
@@ -89,7 +92,7 @@ final class TornManifest {
       }
       return missingNames.isEmpty();
     } catch (RocksDBException failure) {
-      if (StoreDirectory.isDamage(failure)) {
+      if (LegacyStore.isDamage(failure)) {
         return false;
       }
       throw directory.wrapFailure(failure);
@@ -98,8 +101,17 @@ final class TornManifest {
     }
   }
 
+  /** Returns the names of the table files in the MANIFEST of {@code directory}, present or not. */
+  private static List<String> listTableNames(Path directory) throws RocksDBException {
+    try (var store = new LegacyStore(directory, true)) {
+      return store.getDatabase().getLiveFilesMetaData().stream()
+          .map(table -> Path.of(table.fileName()).getFileName().toString())
+          .toList();
+    }
+  }
+
   private static boolean hasStagingLink(StoreDirectory directory, Path table) throws IOException {
-    for (Path stagingFile : directory.listStagingFiles()) {
+    for (Path stagingFile : LegacyStore.listStagingFiles(directory)) {
       if (Files.isSameFile(stagingFile, table)) {
         return true;
       }
@@ -111,14 +123,14 @@ final class TornManifest {
    * Returns whether {@code table} is an ingested file of {@link StoreMetadata}, or with {@code
    * includesMerged}, the output of a compaction of those.
    */
-  private static boolean isCheckpoint(RocksOptions options, Path table, boolean includesMerged)
+  private static boolean isCheckpoint(Options options, Path table, boolean includesMerged)
       throws RocksDBException {
-    try (SstFileReader reader = options.createFileReader();
+    try (SstFileReader reader = new SstFileReader(options);
         var readOptions = new ReadOptions().setTotalOrderSeek(true)) {
       try {
         reader.open(table.toString());
       } catch (RocksDBException failure) {
-        if (StoreDirectory.isDamage(failure)) {
+        if (LegacyStore.isDamage(failure)) {
           return false; // The unfinished output of a compaction has no footer.
         }
         throw failure;
@@ -127,10 +139,9 @@ final class TornManifest {
         iterator.seekToFirst();
         iterator.status();
         return iterator.isValid()
-            && StoreMetadata.isHeaderKey(iterator.key())
+            && LegacyStore.isHeaderKey(iterator.key())
             && (includesMerged
-                || reader.getTableProperties().getColumnFamilyId()
-                    == TableWriter.UNKNOWN_FAMILY_ID);
+                || reader.getTableProperties().getColumnFamilyId() == UNKNOWN_FAMILY_ID);
       }
     }
   }

@@ -28,7 +28,7 @@ import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 
 /** The last append to the MANIFEST has its length, but wrong bytes before its end. */
-final class TornManifestTest {
+final class LegacyTornManifestTest {
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int ROW_COUNT = 1000;
   private static final int DAMAGED_BYTES = 4;
@@ -37,11 +37,11 @@ final class TornManifestTest {
   @TempDir Path savedDirectory;
 
   @BeforeEach
-  void writeTwoCheckpoints() throws IOException {
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      driver.getStore().write(0, createRows(1, 0, ROW_COUNT, 500));
-      driver.checkpointStates(Map.of(0, new byte[] {1}));
-      driver.checkpointStates(Map.of(0, new byte[] {2}));
+  void writeTwoCheckpoints() throws IOException, RocksDBException {
+    try (var writer = new LegacyStoreWriter(directory)) {
+      writer.writeRows("rows-0", 0, createRows(1, 0, ROW_COUNT, 500).getFirst());
+      writer.writeCheckpoint(Map.of(0, new byte[] {1}));
+      writer.writeCheckpoint(Map.of(0, new byte[] {2}));
     }
   }
 
@@ -75,7 +75,7 @@ final class TornManifestTest {
   }
 
   private void restoreStagingLink() throws IOException {
-    Files.createLink(new StoreDirectory(directory).getStagingFile(9), listTables().getLast());
+    Files.createLink(directory.resolve("flush-9.tmp"), listTables().getLast());
   }
 
   private void assertOpensAtCheckpoint(int checkpointNumber) throws IOException {
@@ -101,8 +101,7 @@ final class TornManifestTest {
     for (Path table : tables) {
       Files.createLink(savedDirectory.resolve(table.getFileName()), table);
     }
-    try (var files =
-        new RowFiles(new StoreDirectory(directory), RowStoreSettings.forHeap(256 << 20))) {
+    try (var files = new LegacyStoreWriter(directory)) {
       files.getDatabase().compactRange();
     }
     List<Path> inputs = tables.stream().filter(Files::notExists).toList();
@@ -168,9 +167,9 @@ final class TornManifestTest {
   }
 
   @Test
-  void damagedRecordOfANewManifestIsNotDropped() throws IOException {
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      driver.checkpointStates(Map.of(0, new byte[] {3}));
+  void damagedRecordOfANewManifestIsNotDropped() throws Exception {
+    try (var writer = new LegacyStoreWriter(directory)) {
+      writer.writeCheckpoint(Map.of(0, new byte[] {3}));
     }
     assertEachRecordIsNeeded();
   }
@@ -178,12 +177,11 @@ final class TornManifestTest {
   /** No file of the earlier records is missing, and no ingested file is left of the later ones. */
   @Test
   void damagedRecordBeforeMergedCheckpointsIsNotDropped() throws Exception {
-    try (var files =
-            new RowFiles(new StoreDirectory(directory), RowStoreSettings.forHeap(256 << 20));
+    try (var files = new LegacyStoreWriter(directory);
         var options = new CompactionOptions()) {
       List<Path> earlierTables = listTables();
       for (byte state = 3; state <= 4; state++) {
-        files.writeMetadata(new StoreMetadata(1, List.of(), Map.of(0, new byte[] {state})));
+        files.writeCheckpoint(Map.of(0, new byte[] {state}));
       }
       List<LiveFileMetaData> inputs =
           files.getDatabase().getLiveFilesMetaData().stream()
@@ -211,14 +209,14 @@ final class TornManifestTest {
   @Test
   void invalidTailStartsWhereRandomBytesReplaceTheRecords() throws IOException {
     byte[] contents = Files.readAllBytes(getManifest());
-    assertThat(new ManifestRecords(contents).findInvalidTail()).isEmpty();
+    assertThat(new LegacyManifestRecords(contents).findInvalidTail()).isEmpty();
     var random = new Random(1);
     for (int attempt = 0; attempt < 100; attempt++) {
       var tail = new byte[1 + random.nextInt(40_000)];
       random.nextBytes(tail);
       byte[] extended = Arrays.copyOf(contents, contents.length + tail.length);
       System.arraycopy(tail, 0, extended, contents.length, tail.length);
-      assertThat(new ManifestRecords(extended).findInvalidTail()).hasValue(contents.length);
+      assertThat(new LegacyManifestRecords(extended).findInvalidTail()).hasValue(contents.length);
     }
   }
 }

@@ -1,0 +1,273 @@
+package io.batondb.storage.rows;
+
+import static io.batondb.storage.rows.TestRows.TABLE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.port.Retention;
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares random operations with {@link RowModel} while the disk loses its power, fills up, and at
+ * last flips bits. Like a replica, the test checkpoints its position in a log of operations, and
+ * replays that from the recovered position. Compactions of every kind run all the time.
+ */
+final class RowStoreFaultTest {
+  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 12);
+  private static final int STEP_COUNT = 500;
+  private static final int KEYSPACE_COUNT = 3;
+  private static final long TTL_MICROS = 100_000_000;
+  private static final long GRACE_MICROS = TTL_MICROS / 4;
+
+  /** The cache has three pages, so look-ups evict each other's. */
+  private static final RowStoreSettings SETTINGS =
+      new RowStoreSettings(
+          48 << 10, 3 * IndexPage.MAX_BYTES, 2, 3, 0, Duration.ZERO, Duration.ofMillis(200));
+
+  @TempDir Path markerDirectory;
+  private final MemoryRunDirectory disk = new MemoryRunDirectory();
+  private final List<RowModel> models =
+      Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
+  private final List<Consumer<LocalRowStore>> log = new ArrayList<>();
+  private SplittableRandom random;
+  private StoreDriver driver;
+  private ExpiryRule rule;
+  private long nowMicros = 10 * TTL_MICROS;
+  private long nextPosition;
+  private int durableLogLength;
+  private boolean checkpointInProgress;
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, SEED_COUNT);
+  }
+
+  @AfterEach
+  void closeStore() {
+    driver.close();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void faultsNeverChangeAnAnswer(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    Duration ttl = Duration.ofNanos(TTL_MICROS * 1000);
+    rule =
+        switch ((int) seed % 4) {
+          case 0 -> null;
+          case 1 -> TestRows.createRule(ttl, null);
+          case 2 -> TestRows.createRule(ttl, TestRows.KEY_COLUMN);
+          default -> TestRows.createRule(ttl, TestRows.VALUE_COLUMN);
+        };
+    driver = new StoreDriver(markerDirectory, SETTINGS, _ -> disk);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      nowMicros += random.nextLong(TTL_MICROS / 100);
+      try {
+        runRandomStep(random.nextInt(KEYSPACE_COUNT));
+      } catch (IllegalStateException failure) {
+        assertThat(failure).hasRootCauseMessage("injected power loss");
+        recoverStore();
+      }
+    }
+    recoverStore();
+    flipBitsAndRead();
+  }
+
+  private Retention getRetention() {
+    return new Retention(rule, nowMicros, nowMicros - GRACE_MICROS);
+  }
+
+  private void runRandomStep(int keyspace) throws IOException {
+    driver.runUntil(() -> !driver.getStore().isOverloaded());
+    int choice = random.nextInt(200);
+    if (choice < 110) {
+      var batch = new RowBatch(TABLE_ID, nextPosition, nowMicros, createRows());
+      nextPosition += batch.rows().rowCount();
+      models.get(keyspace).writeBatch(batch);
+      applyOperation(store -> store.write(keyspace, List.of(batch)));
+    } else if (choice < 118) {
+      RowBlock keys = createRows();
+      models.get(keyspace).removeKeys(TABLE_ID, keys);
+      applyOperation(store -> store.removeKeys(keyspace, TABLE_ID, keys));
+    } else if (choice < 119) {
+      models.get(keyspace).dropAllTables();
+      applyOperation(store -> store.dropKeyspace(keyspace));
+    } else if (choice < 155) {
+      startCheckpoint();
+    } else if (choice < 160) {
+      disk.schedulePowerLoss(random.nextInt(40));
+    } else if (choice < 161) {
+      fillDiskDuringACheckpoint();
+    } else {
+      assertThat(checkRows(keyspace, createQuery())).as("is intact").isTrue();
+    }
+  }
+
+  private void applyOperation(Consumer<LocalRowStore> operation) {
+    log.add(operation);
+    operation.accept(driver.getStore());
+  }
+
+  private RowBlock createRows() {
+    var rows = new RowBlock.Builder();
+    for (int count = random.nextInt(1, 60); count > 0; count--) {
+      byte[] key =
+          TestRows.createTimestampKey(
+              random.nextInt(40), chooseTime() / (TTL_MICROS / 8) * (TTL_MICROS / 8));
+      byte[] value =
+          TestRows.createValue(
+              chooseTime(), random.nextInt(9, random.nextInt(300) == 0 ? 40_000 : 300));
+      rows.add(
+          key,
+          random.nextInt(5) == 0 ? null : value,
+          nowMicros - random.nextLong(GRACE_MICROS + 1));
+    }
+    return rows.build();
+  }
+
+  private long chooseTime() {
+    return nowMicros
+        + (random.nextInt(20) == 0
+            ? random.nextLong(4 * TTL_MICROS)
+            : -random.nextLong(TTL_MICROS * 5 / 4));
+  }
+
+  private RowQuery createQuery() {
+    RowRange range =
+        random.nextInt(4) == 0
+            ? RowRange.ALL
+            : new RowRange(
+                StoreDriver.createPrefix(random.nextInt(40)), null, null, random.nextBoolean());
+    return new RowQuery(
+        TABLE_ID, range, Limits.MAX_PAGE_ROWS, random.nextBoolean(), getRetention());
+  }
+
+  /** Returns false if the store reports damage. */
+  private boolean checkRows(int keyspace, RowQuery query) {
+    List<String> rows = new ArrayList<>();
+    for (RowRange range = query.range(); range != null; ) {
+      Optional<RowPage> page =
+          driver.findPage(
+              keyspace,
+              new RowQuery(
+                  TABLE_ID, range, query.limit(), query.includeTombstones(), query.retention()));
+      if (page.isEmpty()) {
+        assertThat(driver.getStore().isDamaged(keyspace)).isTrue();
+        return false;
+      }
+      rows.addAll(RowModel.formatRows(page.get().rows()));
+      range = page.get().lastKey() == null ? null : range.resumeAfter(page.get().lastKey());
+    }
+    assertThat(rows).isEqualTo(models.get(keyspace).selectRows(query));
+    return true;
+  }
+
+  private void startCheckpoint() {
+    driver.runUntil(() -> !checkpointInProgress);
+    checkpointInProgress = true;
+    int logLength = log.size();
+    Retention retention = getRetention();
+    driver
+        .getStore()
+        .checkpointStates(
+            Map.of(0, ByteBuffer.allocate(Integer.BYTES).putInt(logLength).array()),
+            () -> {
+              checkpointInProgress = false;
+              durableLogLength = logLength;
+              for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+                driver.getStore().setRetention(keyspace, TABLE_ID, retention);
+              }
+            });
+  }
+
+  /** Reads go on while the disk is full, and the checkpoint completes afterwards. */
+  private void fillDiskDuringACheckpoint() {
+    driver.runUntil(() -> !checkpointInProgress);
+    disk.setCapacityBytes(disk.getUsedBytes() + random.nextInt(5000));
+    try {
+      startCheckpoint();
+      for (int count = 0; count < 20; count++) {
+        assertThat(checkRows(count % KEYSPACE_COUNT, createQuery())).as("is intact").isTrue();
+      }
+    } finally {
+      disk.setCapacityBytes(Long.MAX_VALUE);
+    }
+    driver.runUntil(() -> !checkpointInProgress);
+  }
+
+  private void recoverStore() throws IOException {
+    disk.schedulePowerLoss(0);
+    driver.close();
+    disk.restorePower(random);
+    if (random.nextInt(4) == 0) {
+      losePowerDuringRecovery();
+    }
+    reopenStore();
+    for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+      assertThat(
+              checkRows(
+                  keyspace,
+                  new RowQuery(TABLE_ID, RowRange.ALL, Limits.MAX_PAGE_ROWS, true, getRetention())))
+          .as("is intact")
+          .isTrue();
+    }
+  }
+
+  private void losePowerDuringRecovery() {
+    disk.schedulePowerLoss(random.nextInt(8));
+    try {
+      new StoreDriver(markerDirectory, SETTINGS, _ -> disk).close();
+    } catch (IOException failure) {
+      assertThat(failure).hasMessage("injected power loss");
+    }
+    disk.restorePower(random);
+  }
+
+  private void reopenStore() throws IOException {
+    checkpointInProgress = false;
+    driver = new StoreDriver(markerDirectory, SETTINGS, _ -> disk);
+    byte[] state = driver.getStore().getRecoveredState(0);
+    int logLength = state == null ? 0 : ByteBuffer.wrap(state).getInt();
+    assertThat(logLength).as("the recovered position").isGreaterThanOrEqualTo(durableLogLength);
+    durableLogLength = logLength;
+    log.subList(logLength, log.size()).forEach(operation -> operation.accept(driver.getStore()));
+  }
+
+  /** Each read has the right rows, or reports damage. */
+  private void flipBitsAndRead() throws IOException {
+    try {
+      for (int flipCount = 0; flipCount < 6; flipCount++) {
+        driver.close();
+        disk.flipBit(random);
+        reopenStore();
+        for (int count = 0; count < 20; count++) {
+          checkRows(count % KEYSPACE_COUNT, createQuery());
+        }
+      }
+    } catch (CorruptRowStoreException _) {
+      // The bit was in the manifest or a state.
+    } catch (IllegalStateException failure) {
+      assertThat(failure).hasCauseInstanceOf(CorruptRowStoreException.class);
+    }
+  }
+}

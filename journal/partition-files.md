@@ -1,0 +1,109 @@
+# Each partition owns its files
+
+## Problem
+
+A server of the 30 TB deployment holds 11 billion rows in 77 replicas. A model of the RocksDB store at 1/100 of that size showed:
+
+- A look-up of a parcel's history took 705 to 886 µs of CPU from the page cache, and 7 to 15 disk reads. 7,500 a second would need all of a server's cores.
+- Compaction took 11.4 µs per row and replica, which no benchmark had counted.
+- Files could not move. Partitions shared column families, and each key began with a server-local id. A copy went row by row, at 80,000 to 300,000 rows/s.
+- A copied replica lost its expiry windows, and its files were never merged.
+
+## What needed no new format
+
+These landed first, in `78c998ac`. Those that concerned RocksDB went with it.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| A copy lost its windows. | The store learned a table's expiry rule only from a live keyspace, and an empty server has none. | Each write of a snapshot declares the rule, with a time of 0. |
+| Its files were never merged. | They overlap nothing, so RocksDB ingested them into the last level, as one sorted run. | Merge 24 adjacent small files. Runs are now counted by number, whatever their keys. |
+| A monthly rewrite | RocksDB's defaults | Both options set to 0. |
+| 21 GB of indexes, 2 GB of cache | The cache followed the heap. | 40% of the memory outside it. |
+| The scrubber missed half of the files. | A fixed 4 MiB/s | The rate follows each file's lifetime. |
+
+Pinning RocksDB's metadata was not tried by itself. Design B below has it.
+
+## Options
+
+The rule was to keep the library unless our own files won by a factor of two on this job.
+
+- **A. Shared column families:** the store as it was, with the fixes above, so with a cache that holds all its indexes.
+- **B. RocksDB with a column family per partition and window**, which `exportColumnFamily` could move. It got the best case: whole filters and indexes
+  in memory, 4 KiB blocks, pooled iterators, our merge rule through `compactFiles`, LZ4 until a window is complete, and no removals, drops, garbage sampling or damage handling.
+  `SstPartitioner` was not built: it does not split output to level 0, and a file that is moved out of a shared family still has that family's sequence numbers.
+- **C. Immutable runs that we manage**, as [the format](../docs/formats/rows.md) describes. It was compared as production code.
+
+All three ran behind the same write buffers and reader threads. Commit `1f3dc9a6` has them all: `benchmarks/scale-model DIR -Dengine=shared`, `partitioned` or `runs`.
+
+### The model
+
+It divides each replica's rows, write buffer and cache by 25, so a window has its real 1,700 flushes, and its real number of runs. It writes for 1.25 times to live,
+and stops five times in the last quarter for 1,500 look-ups a second. Each answer's row count is checked. A parcel's 8 scans span 70% of the time to live.
+Disk figures follow an eviction of the page cache. It skips syncs, and its fixed costs per flush weigh 25 times too much. Its indexes are small enough for the processor's last cache.
+
+### The decision
+
+Two replicas, 11.4 million live rows, 40,000 rows/s. One run each, at the same time on four cores of a machine whose load average was 60 to 75, so only CPU times and counts mean anything.
+
+| | A | B | C | B / C |
+| --- | --- | --- | --- | --- |
+| look-up CPU in µs: cached | 874 | 560 | 239 | 2.3 |
+| from the disk | 1,679 | 914 | 567 | 1.6 |
+| unknown parcel | 497 | 271 | 110 | 2.5 |
+| read calls per cached look-up | 15.0 | 7.3 | 7.3 | 1 |
+| compaction, µs per row | 16.4 | 11.3 | 5.7 | 2.0 |
+| bytes per live row | 125 | 141 | 140 | 1 |
+| read at start, MiB | 31 | 14 | 0.01 | |
+
+C won by a factor of two where the job spends its CPU, against a B that did less. B must also load every filter and index at start, or give up that speed, and needs
+one ingestion with its syncs per table and partition in each flush.
+
+## Design decisions within C
+
+| decision | reason |
+| --- | --- |
+| Several runs share a file. | A flush of 200 tables in 64 partitions has 12,800 runs. A file for each would need as many syncs. A run's offsets are relative, so it still moves as a byte range. |
+| A run is of one table. | A drop is then an edit of the manifest. Runs per partition would be fewer, but need a rewrite for each drop. |
+| The manifest is replaced whole. | It is never torn, so a bad checksum always means damage. RocksDB's appended manifest needed 220 lines of heuristics, and still has an open bug. It costs 130 bytes per run and commit: 300 KB at full size. |
+| The manifest lists a flush only with a checkpoint. | A replica applies entries before its own log has synced them. With RocksDB, a flush could outlive a power loss that its log entries did not. |
+| Index pages in a native cache with optimistic reads | They total about 19 GB at full size (extrapolated), so they can be neither on the heap nor loaded at start. `mmap` was rejected without a trial: a page fault in Java code delays every safepoint, so a slow disk would stop the owner thread. |
+| No block cache | The page cache holds the compressed blocks. RocksDB's cache shared its space between blocks and indexes. |
+| The hash is not stored. | It is 8 incompressible bytes of about 130, and follows from the key. |
+| Removals are runs of their own. | First idea: a flag on the row. It fails for merges of runs that are not adjacent: a row from before the removal can beat one from after it, before the merge sees the flag. Separate runs that every merge reads let any runs merge. |
+| Large values have their own frame. | A merge of 64 runs of 1 MiB rows would hold 128 MiB, on a heap that may have 256. |
+| One rule for garbage | A trial compaction of 8 small ranges per window finds overwrites, tombstones and expired rows alike. It replaces two sweeps, a sampler and a probe. |
+
+## Wrong guesses
+
+- The sampler first counted the expired rows of the oldest window as garbage, and rewrote that window again and again just before it would have been dropped.
+  Compaction cost 9.2 µs per row in a small run, more than B's 6.9. A window that has begun to expire is now left alone.
+- B's first full run showed 29 µs per flushed row and a start of 1.3 s. That was our fault: it never merged its metadata's files, and had 10,000 of them.
+- A delete was first recorded in its run. But a later put replaces the tombstone, and the run can then vanish while the old value remains in another window. The segment records it.
+- A damaged file was not moved when one of its eight runs was dropped, because 7/8 of it was still listed. A damaged file now always is.
+
+## What remains
+
+**Replicas as files.** Nothing of this is built, except that `RunFormatTest` shows a run to be valid at any offset of any file.
+
+1. `RowStore.Snapshot.listRuns()` returns `(tableId, RunDescriptor)` and each segment's `deleteSequence`, after the flush that has the snapshot's rows. `SegmentSnapshot` already waits for that view.
+   `readRunBytes(runId, offset, length)` is `Run.readBytes` on the scan threads. A snapshot retains only the files of its own keyspace, including the shared ones that it has a run in.
+2. The receiver reserves the sum of `sizeBytes`, and appends each run to a `RunFileWriter` with a throttle. It verifies `checksum` before it uses the run. Sizes are known, so several runs can come at once.
+3. It adds finished runs to a staged keyspace with `RunCatalog.commitFlush`, with the labels unchanged, and raises `lastSequence` and `deleteSequence`. The staged segment must not be compacted, and no removal
+   run of it dropped, until it is complete. A checkpoint makes them durable.
+4. **Resuming:** the receiver sends the ids of the runs that it has, and drops those that the sender's new snapshot lacks. Complete windows keep their ids, so a new snapshot from the same sender costs only the open window.
+   A partial run resumes at its synced length.
+5. **Several senders:** runs of different replicas are not interchangeable, and sequences are per segment. So one replica comes from one sender, and a server's 77 replicas from many. Followers can send: a snapshot needs only an applied position.
+6. **Installation** is unchanged: the state at the snapshot's position names the new keyspace in one checkpoint. For the Standby, each replica fetches the runs, and a log record installs them once a majority has them.
+7. **Increments** send the runs with `maxPosition` above the receiver's position. Rows commute, so they are added to the live segment, with no merge row by row. They need the receiver's next sequence as their label, and a sender without a
+   removal run since that position. A merge of old and new runs makes an increment larger, never wrong. `RowQuery.minPosition` must not skip runs like this: a skipped row may be its key's winner.
+
+**Range deletes** fit beside the removal runs: a third kind of run whose rows are `(start key, end key, version)`, per partition key so that the filter applies. `RunMerger` keeps the ranges that cover the current key, and drops mutations with a
+lower version. They commute, so they need no sequence. One is dropped below the horizon, once every run's `cleanedSequence` has passed it. `WriteBuffer` needs the same kind.
+
+**Not done, and measured or reasoned to matter:**
+
+- A look-up reads its blocks one after the other. At 0.4 ms per read that is 3 ms; a prototype with parallel reads halved it.
+- After a restart or a switchover, index pages load on demand, 64 KiB at a time: 300,000 reads at full size (extrapolated). Nothing warms them in the background.
+- The conversion blocks the start. No store above 18 GB exists; one of 2.25 TB would take hours.
+- No real server has run with 50 GB under a memory cap, and the sizing page's measured figures are RocksDB's.
+- Thousands of written segments cost about 300 bytes of heap per run, which the limit on tables does not count.
