@@ -17,12 +17,18 @@ final class HeldWrites {
   private static final long MAX_NEXT_EPOCH_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_HELD_BYTES = 8 << 20;
 
+  /** About 20 ms of a partition's writes at the peak. See journal/switchover-wait.md. */
+  private static final int MIN_SLICE_SIZE = 12;
+
+  private static final int MAX_SLICE_SIZE = 1024;
+
   private final ShardContext context;
   private Deque<Write> writes = new ArrayDeque<>();
 
   /** Writes that are no longer held, and wait for their turn. */
   private Deque<Write> releasedWrites = new ArrayDeque<>();
 
+  private int sliceSize;
   private long heldBytes;
   private long firstDeadlineNanos;
 
@@ -75,7 +81,18 @@ final class HeldWrites {
       writes.addAll(releasedWrites);
       releasedWrites = writes;
       writes = new ArrayDeque<>();
+      sliceSize = MIN_SLICE_SIZE;
     }
+  }
+
+  /**
+   * Returns how many released writes the next commit takes. The oldest have waited longest, so they
+   * are committed first, and the slices then double.
+   */
+  int takeSliceSize() {
+    int size = sliceSize;
+    sliceSize = Math.min(2 * size, MAX_SLICE_SIZE);
+    return size;
   }
 
   int countReleasedWrites() {

@@ -43,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WritePath {
   private static final int MAX_PENDING_WRITES = 1 << 17;
-  private static final int RELEASED_WRITES_PER_ITERATION = 1024;
 
   /** Loads and links wait after the release of more writes than this. */
   private static final int MIN_BACKLOG_WRITES = 48;
@@ -350,15 +349,15 @@ public final class WritePath {
 
   /**
    * Admits the oldest released writes, and leaves the rest to later iterations of the event loop.
-   * The backlog of a normal switchover fits in one, and is committed together with the activation.
    */
   private void decideReleasedWrites() {
-    int limit = admission.isOpen(tail) ? RELEASED_WRITES_PER_ITERATION : Integer.MAX_VALUE;
+    if (heldWrites.countReleasedWrites() > MIN_BACKLOG_WRITES) {
+      admission.delayBulkWrites();
+    }
+    int limit = admission.isOpen(tail) ? heldWrites.takeSliceSize() : Integer.MAX_VALUE;
     long nowNanos = context.getNanoTime();
     for (int count = 0; count < limit && heldWrites.hasReleasedWrites(); count++) {
-      if (count == MIN_BACKLOG_WRITES) {
-        admission.delayBulkWrites();
-      }
+
       decideWrite(heldWrites.removeReleased(), nowNanos);
       backlogPosition = tail == null ? 0 : tail.getPosition();
     }
