@@ -41,6 +41,11 @@ final class LoopScheduler implements Scheduler {
   }
 
   @Override
+  public Urgency getUrgency() {
+    return pacer.getUrgency();
+  }
+
+  @Override
   public void setUrgency(Urgency urgency) {
     pacer.setUrgency(urgency);
   }

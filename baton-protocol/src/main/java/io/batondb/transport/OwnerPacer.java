@@ -20,7 +20,7 @@ final class OwnerPacer implements Loop.Pacer {
    * The share at which the interval reaches its maximum. It grows with the cube of the share, so
    * that a server with spare capacity pays little latency.
    */
-  private static final double MAX_BUSY_SHARE = 0.6;
+  private static final double MAX_BUSY_SHARE = 0.7;
 
   static final long MAX_INTERVAL_NANOS = Duration.ofMillis(24).toNanos();
 
@@ -70,6 +70,10 @@ final class OwnerPacer implements Loop.Pacer {
   /** The owner's own sockets carry no requests. */
   @Override
   public void countMessage() {}
+
+  Urgency getUrgency() {
+    return urgency;
+  }
 
   void setUrgency(Urgency next) {
     urgency = next;

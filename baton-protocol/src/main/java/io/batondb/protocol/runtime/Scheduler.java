@@ -51,6 +51,11 @@ public interface Scheduler extends Executor {
   /** Limits the delay of messages. The default is {@link Urgency#NORMAL}. */
   default void setUrgency(Urgency urgency) {}
 
+  /** Returns the urgency that is in force. A scheduler that forms no batches has only one. */
+  default Urgency getUrgency() {
+    return Urgency.NORMAL;
+  }
+
   /** A scheduled task. */
   interface Cancellable {
     /** Prevents the task from running. Has no effect once it has run. */

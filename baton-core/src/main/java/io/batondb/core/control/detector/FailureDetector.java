@@ -33,7 +33,9 @@ public final class FailureDetector {
   private static final double TIMEOUT_PEAK_FACTOR = 2;
   private static final double MIN_SLOW_MEAN_MILLIS = 40;
   private static final double SLOW_MEAN_FACTOR = 4;
-  private static final double EXTRA_LOAD_FACTOR = 2;
+
+  /** Up to this many neighbors, a successor's limits double. More of them share the extra load. */
+  private static final double RING_NEIGHBOR_COUNT = 4;
 
   /** 10 s, in which the leaderships of a server that has recovered return to it. */
   private static final int RETURN_TICK_COUNT = 200;
@@ -133,7 +135,8 @@ public final class FailureDetector {
             computeMedian(
                 others,
                 other -> Math.max(other.getStatistics().getPeakMillis(), other.getDelayMillis())));
-    double loadFactor = mayHaveExtraLoad(peer) ? EXTRA_LOAD_FACTOR : 1;
+    double loadFactor =
+        mayHaveExtraLoad(peer) ? 1 + Math.min(1, RING_NEIGHBOR_COUNT / neighbors.size()) : 1;
     if (delayMillis
         >= Math.max(loadFactor * MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * baselinePeakMillis)) {
       return Suspicion.UNRESPONSIVE;

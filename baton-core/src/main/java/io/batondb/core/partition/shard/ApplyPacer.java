@@ -2,6 +2,7 @@ package io.batondb.core.partition.shard;
 
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Urgency;
 import io.batondb.raft.RaftNode;
 import java.time.Duration;
 
@@ -44,13 +45,21 @@ final class ApplyPacer {
     long nowNanos = scheduler.getNanoTime();
     // An eviction lowers the cached bytes.
     cachedBytesAtLastApply = Math.min(cachedBytesAtLastApply, raft.getCachedBytes());
+    if (nowNanos >= dueAtNanos && scheduler.getUrgency() == Urgency.CRITICAL) {
+      // Followers have two thirds of a server's rows, and a role change waits only for leaders.
+      startInterval(nowNanos);
+    }
     if (nowNanos >= dueAtNanos
         || entryCount >= MAX_DEFERRED_ENTRY_COUNT
         || raft.getCachedBytes() - cachedBytesAtLastApply >= MAX_DEFERRED_BYTES) {
-      dueAtNanos =
-          nowNanos + scheduler.getRandom().nextLong(MIN_INTERVAL_NANOS, 2 * MIN_INTERVAL_NANOS);
+      startInterval(nowNanos);
       cachedBytesAtLastApply = raft.getCachedBytes();
       log.applyCommitted();
     }
+  }
+
+  private void startInterval(long nowNanos) {
+    dueAtNanos =
+        nowNanos + scheduler.getRandom().nextLong(MIN_INTERVAL_NANOS, 2 * MIN_INTERVAL_NANOS);
   }
 }
