@@ -16,6 +16,14 @@ duplicate. A skip of a lost chunk does the same. The caller needs the input or t
 - Looking up a duplicate's rows. A missing row may have expired or been deleted.
 - An owner for each load. It would stop another certificate from resuming a load or replaying its chunks, which the manual allows.
 
+A second review, also by reading, worked out three more designs, and built none:
+
+| design | closes | leaves open, or costs |
+| --- | --- | --- |
+| The chunk's hash is the root of a SHA-256 tree over its parts, and each part carries its path. | A part without its rows is refused on arrival. | Each load needs a hash version, also in a record that is restored from cursors. A skip has no rows. A caller can still send one partition another chunk, which a resumed loader does not compare. |
+| A partition stores the chunk's hash mixed with that of the rows it got, and a loader compares every part. | The load fails with `CHUNK_MISMATCH`, instead of completing. | Skips, and chunks before a partition's last 4,096. The anchor needs a separate digest. |
+| A partition looks up the rows of a duplicate, and writes those that are absent or older. An open load holds the horizon, so a deleted row still has its tombstone. | The rows arrive, also after a skip, and no format changes. | A resumed load sends and looks up all its rows again. It misses a key that an earlier chunk of the load has written. |
+
 None would protect the rows: `load` also allows the writes of an inbound link, which can replace or delete any row of the pair at a version of the caller's choice.
 
 **Test:** `LoadResumptionScenarioTest#chunkWithTheHashOfAnotherCallersRows*`, which is expected to fail.
