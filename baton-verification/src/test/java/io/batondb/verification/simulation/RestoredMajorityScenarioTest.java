@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.core.common.NodeSettings;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.batondb.verification.simulation.ForkScenarioTest.createBackup;
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
@@ -419,6 +421,41 @@ class RestoredMajorityScenarioTest {
     assertThat(Scenario.getStatus(simulation).writable())
         .as("writable after the confirmation")
         .isTrue();
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void voterThatCrashesAtTheStartOfAWaitStartsNoneInALaterEpoch(long seed) {
+    var simulation = new Simulation(new EventQueue(seed), new DeploymentSettings(3, 1, 1, 1, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT));
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    List<SimulatedServer> west = simulation.getPair().getServers(WEST);
+    crashPairAndCopyFiles(simulation);
+    var crashed = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .addObserver((source, _, message) -> {
+          if (message instanceof PeerMessage.RaftEnvelope envelope
+              && envelope.message() instanceof RaftMessage.VoteResponse response
+              && !response.preVote()
+              && envelope.standbyWait().epoch() > 0
+              && !crashed.getAndSet(true)) {
+            SimulatedServer voter = simulation.getPair().findServer(source);
+            simulation.getDeployment().getEvents().schedule(Duration.ZERO, voter::cutPower);
+          }
+        });
+    east.forEach(SimulatedServer::start);
+    simulation.runUntil("the voter had crashed", crashed::get);
+    west.forEach(SimulatedServer::start);
+    writeHop(simulation, 2);
+    Scenario.completeSwitchover(simulation);
+    Scenario.completeSwitchover(simulation);
+    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+
+    east.forEach(SimulatedServer::start);
+
+    simulation.runFor(Duration.ofSeconds(20));
+    PairStatus status = Scenario.getStatus(simulation);
+    assertThat(status.writable()).as("%s", status.problems()).isTrue();
   }
 
   private static void crashPairAndCopyFiles(Simulation simulation) {

@@ -97,9 +97,13 @@ public final class RestartState {
     }
   }
 
-  /** Takes the position of a replica that has applied an entry of its current leader. */
-  public void recordPosition(long position) {
-    if (phase != Phase.RUNNING && position > wait.position()) {
+  /**
+   * Takes the head of a replica that has applied an entry of its current leader. Before that, it
+   * may have adopted a wait of an epoch that its log had passed already.
+   */
+  public void recordHead(long epoch, long position) {
+    boolean hasPassedWait = position > wait.position() || (wait.epoch() > 0 && epoch > wait.epoch());
+    if (phase != Phase.RUNNING && hasPassedWait) {
       enterPhase(Phase.RUNNING);
     } else if (phase != Phase.RUNNING) {
       wait = wait.limitPosition(position);

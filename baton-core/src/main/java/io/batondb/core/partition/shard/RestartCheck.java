@@ -42,7 +42,7 @@ public final class RestartCheck {
     state.recordStart(
         storedWaits.getRecoveredWait(log.getPartition(), epoch),
         evidence.unwitnessed() ? epoch : 0);
-    storeWait = storedWaits::storeWaitForAllPartitions;
+    storeWait = () -> storedWaits.storeWaitForAllPartitions(context.getView().getRoles().epoch());
     long selfId = raft.getSelfId();
     boolean wasUncertain = raft.isUncertain();
     boolean onlyVoter = raft.getMembership().voters().equals(List.of(selfId));
@@ -119,7 +119,7 @@ public final class RestartCheck {
   /** Ends the wait for the Standby, or for a new epoch, once a leader has continued the stream. */
   void checkProgress() {
     if (isCurrent()) {
-      state.recordPosition(log.getHead().position());
+      state.recordHead(log.getHead().role().epoch(), log.getHead().position());
     }
   }
 

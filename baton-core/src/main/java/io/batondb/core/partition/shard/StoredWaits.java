@@ -9,11 +9,12 @@ import java.util.Objects;
 
 /**
  * The state of {@link ServerLog#UNCONFIRMED_STREAMS_GROUP_ID}. It is empty if no partition waits.
- * Otherwise it has one byte and the partitions' waits, and a partition without an entry waits too.
+ * Otherwise it has one byte and the partitions' waits. A partition without an entry waits too, from the epoch of the entry of {@link #ANY_PARTITION}, or else from that of the restart.
  */
 final class StoredWaits {
   private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
-  private static final byte[] ALL_PARTITIONS = {1};
+  private static final byte WAITING_FLAG = 1;
+  private static final int ANY_PARTITION = -1;
 
   private final ServerLog log;
   private final byte[] recovered;
@@ -36,7 +37,7 @@ final class StoredWaits {
     while (state.remaining() >= ENTRY_BYTES) {
       int entryPartition = state.getInt();
       var wait = new StandbyWait(state.getLong(), state.getLong());
-      if (entryPartition == partition) {
+      if (entryPartition == partition || entryPartition == ANY_PARTITION) {
         return wait;
       }
     }
@@ -44,8 +45,8 @@ final class StoredWaits {
   }
 
   /** Covers any number of new waits with one small write, until the next {@link #storeWaits}. */
-  void storeWaitForAllPartitions() {
-    storeState(ALL_PARTITIONS);
+  void storeWaitForAllPartitions(long epoch) {
+    storeState(ByteBuffer.allocate(1 + ENTRY_BYTES).put(WAITING_FLAG).putInt(ANY_PARTITION).putLong(epoch).putLong(Long.MAX_VALUE).array());
   }
 
   void storeWaits(List<Replica> replicas) {
@@ -54,7 +55,7 @@ final class StoredWaits {
       storeState(new byte[0]);
       return;
     }
-    ByteBuffer state = ByteBuffer.allocate(1 + replicas.size() * ENTRY_BYTES).put(ALL_PARTITIONS);
+    ByteBuffer state = ByteBuffer.allocate(1 + replicas.size() * ENTRY_BYTES).put(WAITING_FLAG);
     for (Replica replica : replicas) {
       StandbyWait wait = replica.getRestartCheck().getStandbyWait();
       state.putInt(replica.getPartition()).putLong(wait.epoch()).putLong(wait.position());

@@ -77,7 +77,7 @@ class RestartStateTest {
         case 3 -> {
           position += random.nextInt(2);
           model.positions.add(position);
-          state.recordPosition(position);
+          state.recordHead(/* epoch= */ 1, position);
         }
         default -> assertThat(state.mayHaveUsedEpoch(++epoch)).isFalse();
       }
