@@ -24,7 +24,6 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
-import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import io.batondb.verification.simulation.workload.SideTableClient;
@@ -34,7 +33,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -237,41 +235,24 @@ class RecoveryExportScenarioTest {
   /** See journal/random-seed-failures.md. */
   @SeededTest
   void survivorNeedNotExportARowThatItHasAppliedButNotSynced(long seed) {
-    recoverFromSurvivorWithUnsyncedLog(seed, /* keepsUnsyncedRows= */ false).finishAndVerify();
-  }
-
-  /** See journal/rows-ahead-of-the-log.md. */
-  @Test
-  @ExpectedFailure("the pair's replicas were equal")
-  void rowsThatTheSurvivorHasFlushedAheadOfItsLogReachTheStandby() {
-    LongStream.rangeClosed(1, 10)
-        .forEach(seed ->
-            recoverFromSurvivorWithUnsyncedLog(seed, /* keepsUnsyncedRows= */ true)
-                .finishAndVerify());
-  }
-
-  private static Simulation recoverFromSurvivorWithUnsyncedLog(
-      long seed, boolean keepsUnsyncedRows) {
     var simulation = new Simulation(seed);
     SimulatedServer survivor = simulation.getPair().getServers(EAST).getLast();
     Scenario.writeToEveryPartition(simulation);
     Scheduler.Cancellable lag = Scenario.blockStream(simulation);
     simulation.runFor(Duration.ofSeconds(1));
     Scheduler.Cancellable latency = survivor.getDisk().addLatency(Duration.ofSeconds(20));
-    DiskImage image = survivor.getDisk().getImage();
-    DiskImage syncedImage = image.createBlockImage();
     IntStream.range(0, 10).forEach(_ -> writeHop(simulation, 1));
     simulation.runFor(Duration.ofMillis(500));
-    // A power loss keeps a random part of the unsynced log entries, and another of the rows.
+    // A power loss keeps a random part of the unsynced log entries.
     survivor.cutPower();
     latency.cancel();
-    if (!keepsUnsyncedRows) {
-      image.restoreRows(syncedImage);
-    }
     RecoveryScenarioTest.eraseDisks(simulation, EAST, 2);
     survivor.start();
+
     recoverAndWrite(simulation, lag);
-    return simulation;
+
+    assertThat(simulation.getPair().getLossReports()).isNotEmpty();
+    simulation.finishAndVerify();
   }
 
   @SeededTest

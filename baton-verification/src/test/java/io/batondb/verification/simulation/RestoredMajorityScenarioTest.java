@@ -1,7 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.core.common.NodeSettings;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.batondb.verification.simulation.ForkScenarioTest.createBackup;
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
@@ -9,6 +7,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.LossReport;
@@ -30,6 +29,7 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Every disk of the Active may be an old copy, and no running server has seen the later disks. */
@@ -426,7 +426,11 @@ class RestoredMajorityScenarioTest {
   /** See journal/random-seed-failures.md. */
   @SeededTest
   void voterThatCrashesAtTheStartOfAWaitStartsNoneInALaterEpoch(long seed) {
-    var simulation = new Simulation(new EventQueue(seed), new DeploymentSettings(3, 1, 1, 1, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT));
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            new DeploymentSettings(
+                3, 1, 1, 1, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT));
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
     List<SimulatedServer> west = simulation.getPair().getServers(WEST);
     crashPairAndCopyFiles(simulation);

@@ -102,7 +102,8 @@ public final class RestartState {
    * may have adopted a wait of an epoch that its log had passed already.
    */
   public void recordHead(long epoch, long position) {
-    boolean hasPassedWait = position > wait.position() || (wait.epoch() > 0 && epoch > wait.epoch());
+    boolean hasPassedWait =
+        position > wait.position() || (wait.epoch() > 0 && epoch > wait.epoch());
     if (phase != Phase.RUNNING && hasPassedWait) {
       enterPhase(Phase.RUNNING);
     } else if (phase != Phase.RUNNING) {

@@ -9,7 +9,8 @@ import java.util.Objects;
 
 /**
  * The state of {@link ServerLog#UNCONFIRMED_STREAMS_GROUP_ID}. It is empty if no partition waits.
- * Otherwise it has one byte and the partitions' waits. A partition without an entry waits too, from the epoch of the entry of {@link #ANY_PARTITION}, or else from that of the restart.
+ * Otherwise it has one byte and the partitions' waits. A partition without an entry waits too, from
+ * the epoch of the entry of {@link #ANY_PARTITION}, or else from that of the restart.
  */
 final class StoredWaits {
   private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
@@ -46,7 +47,13 @@ final class StoredWaits {
 
   /** Covers any number of new waits with one small write, until the next {@link #storeWaits}. */
   void storeWaitForAllPartitions(long epoch) {
-    storeState(ByteBuffer.allocate(1 + ENTRY_BYTES).put(WAITING_FLAG).putInt(ANY_PARTITION).putLong(epoch).putLong(Long.MAX_VALUE).array());
+    storeState(
+        ByteBuffer.allocate(1 + ENTRY_BYTES)
+            .put(WAITING_FLAG)
+            .putInt(ANY_PARTITION)
+            .putLong(epoch)
+            .putLong(Long.MAX_VALUE)
+            .array());
   }
 
   void storeWaits(List<Replica> replicas) {

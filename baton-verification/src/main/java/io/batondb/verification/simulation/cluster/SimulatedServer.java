@@ -146,8 +146,9 @@ public final class SimulatedServer {
   public void kill() {
     machine.killProcess();
     if (incarnation != null) {
+      boolean isLogSynced = !incarnation.logStore().hasUnsyncedWrites();
       incarnation.logStore().crash();
-      incarnation.rowStore().crash();
+      incarnation.rowStore().crash(isLogSynced);
       incarnation = null;
     }
   }

@@ -42,14 +42,6 @@ public final class DiskImage {
     return copy;
   }
 
-  /** Takes the row store of {@code earlier}, and keeps the log. */
-  public void restoreRows(DiskImage earlier) {
-    rows.clear();
-    rows.putAll(earlier.rows);
-    states.clear();
-    states.putAll(earlier.states);
-  }
-
   public GroupLog getLog(int groupId) {
     return logs.computeIfAbsent(groupId, _ -> new GroupLog());
   }

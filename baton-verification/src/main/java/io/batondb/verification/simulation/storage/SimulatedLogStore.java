@@ -146,6 +146,10 @@ public final class SimulatedLogStore implements ServerLog {
     unsyncedWrites.clear();
   }
 
+  public boolean hasUnsyncedWrites() {
+    return !unsyncedWrites.isEmpty();
+  }
+
   @Override
   public long getDurableSequence() {
     return disk.getImage().getLogSequence();

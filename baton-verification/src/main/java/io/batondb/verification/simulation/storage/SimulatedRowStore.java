@@ -257,14 +257,14 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   /**
-   * Leaves a random subset of the uncheckpointed rows on the disk. Call it once the process has
-   * ended.
+   * Loses the uncheckpointed rows. With {@code mayKeepRows} a random subset stays, as in the store
+   * of an earlier release. Call it once the process has ended.
    */
-  public void crash() {
+  public void crash(boolean mayKeepRows) {
     if (process.getRandom().nextBoolean()) {
       uncheckpointedRows.stream()
           .takeWhile(uncheckpointed -> !uncheckpointed.drop())
-          .filter(_ -> process.getRandom().nextBoolean())
+          .filter(_ -> process.getRandom().nextBoolean() && mayKeepRows)
           .forEach(this::persistRow);
     }
     uncheckpointedRows.clear();
