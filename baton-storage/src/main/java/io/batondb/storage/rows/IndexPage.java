@@ -178,6 +178,14 @@ final class IndexPage {
     private long startOffset;
     private long endOffset;
 
+    /** Starts the first page of a run. */
+    void reset() {
+      entries.clear();
+      hashCount = 0;
+      startOffset = 0;
+      endOffset = 0;
+    }
+
     boolean isEmpty() {
       return entries.position() == 0;
     }

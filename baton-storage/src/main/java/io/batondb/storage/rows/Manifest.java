@@ -30,6 +30,7 @@ record Manifest(
   static final int FORMAT_VERSION = 3;
 
   private static final String TEMPORARY_NAME = FILE_NAME + ".tmp";
+  private static final int RUN_BYTES = RunDescriptor.ENCODED_BYTES + 2 * Long.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Reads the manifest, and opens each run's file. Each run holds a reference to it. */
@@ -126,13 +127,14 @@ record Manifest(
   }
 
   private static void writeRuns(DataOutputStream output, SegmentRuns segment) throws IOException {
-    output.writeLong(segment.deleteSequence);
-    output.writeInt(segment.runs.size());
+    ByteBuffer encoded =
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES + segment.runs.size() * RUN_BYTES);
+    encoded.putLong(segment.deleteSequence).putInt(segment.runs.size());
     for (Run run : segment.runs) {
-      run.getDescriptor().writeTo(output);
-      output.writeLong(run.getFile().getNumber());
-      output.writeLong(run.getFileOffset());
+      run.getDescriptor().writeTo(encoded);
+      encoded.putLong(run.getFile().getNumber()).putLong(run.getFileOffset());
     }
+    output.write(encoded.array());
   }
 
   private static final class FileOutput extends OutputStream {

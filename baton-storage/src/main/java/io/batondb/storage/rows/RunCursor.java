@@ -17,6 +17,7 @@ final class RunCursor {
   private int pageIndex = -1;
   private int rowIndex;
   private boolean ended;
+  private boolean released;
 
   /** The hash of the current row, which decides most comparisons. */
   private long hash;
@@ -31,7 +32,10 @@ final class RunCursor {
 
   /** Recycles the cursor's memory. It is optional, and ends the use of the cursor and its row. */
   void releaseBuffers() {
-    buffers.releaseBuffers();
+    if (!released) {
+      released = true;
+      buffers.releaseBuffers();
+    }
   }
 
   Run getRun() {

@@ -2,8 +2,8 @@ package io.batondb.storage.rows;
 
 import io.batondb.protocol.schema.ExpiryRule;
 import java.io.DataInput;
-import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * Describes the bytes of a run. Like them, it does not depend on the server or on the run's file.
@@ -26,6 +26,8 @@ record RunDescriptor(
     long minPosition,
     long maxPosition,
     long maxVersion) {
+  static final int ENCODED_BYTES = 13 * Long.BYTES + 2 * Integer.BYTES + 1;
+
   /**
    * What the writer of a run declares.
    *
@@ -62,20 +64,20 @@ record RunDescriptor(
     }
   }
 
-  void writeTo(DataOutput output) throws IOException {
-    output.writeLong(id);
-    output.writeLong(label.sequence());
-    output.writeLong(label.windowEndMicros());
-    output.writeBoolean(label.removals());
-    output.writeLong(label.flushTimeMicros());
-    output.writeLong(label.cleanedSequence());
-    output.writeLong(label.cleanedAtMillis());
-    output.writeLong(createdAtMillis);
-    output.writeLong(sizeBytes);
-    output.writeInt(checksum);
-    output.writeInt(pageTableBytes);
+  void writeTo(ByteBuffer output) {
+    output.putLong(id);
+    output.putLong(label.sequence());
+    output.putLong(label.windowEndMicros());
+    output.put((byte) (label.removals() ? 1 : 0));
+    output.putLong(label.flushTimeMicros());
+    output.putLong(label.cleanedSequence());
+    output.putLong(label.cleanedAtMillis());
+    output.putLong(createdAtMillis);
+    output.putLong(sizeBytes);
+    output.putInt(checksum);
+    output.putInt(pageTableBytes);
     for (long field : new long[] {rowCount, rawBytes, minPosition, maxPosition, maxVersion}) {
-      output.writeLong(field);
+      output.putLong(field);
     }
   }
 

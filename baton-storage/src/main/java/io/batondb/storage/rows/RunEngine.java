@@ -33,6 +33,11 @@ final class RunEngine implements AutoCloseable {
   /** Compaction may write this many times as fast as flushes: twice what a steady state needs. */
   private static final int COMPACTION_RATE_FACTOR = 6;
 
+  /** With thousands of segments, the metrics are computed in this small a share of the time. */
+  private static final int METRICS_PAUSE_FACTOR = 100;
+
+  private static final long MAX_METRICS_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final RunCatalog catalog;
   private final IndexCache cache;
   private final FullDiskRetry retry;
@@ -55,6 +60,9 @@ final class RunEngine implements AutoCloseable {
   private final Shared<RunView> emptyView;
   private final Batcher<RunView> releasedViews;
   private int viewCount;
+
+  /** Only the maintenance thread uses this. */
+  private long metricsDueNanos = System.nanoTime();
 
   private volatile RunMetrics metrics = RunMetrics.NONE;
 
@@ -120,7 +128,14 @@ final class RunEngine implements AutoCloseable {
 
   private void runMaintenance() throws IOException {
     compactor.startDueWork();
-    metrics = metrics.update(catalog, damage.segments());
+    long startNanos = System.nanoTime();
+    if (startNanos - metricsDueNanos >= 0) {
+      metrics = metrics.update(catalog, damage.segments());
+      metricsDueNanos =
+          startNanos
+              + Math.min(
+                  METRICS_PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_METRICS_PAUSE_NANOS);
+    }
   }
 
   /** Returns the metadata that was durable at start-up. */

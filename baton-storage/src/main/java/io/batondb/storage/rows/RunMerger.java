@@ -41,6 +41,8 @@ final class RunMerger {
           pushCursor(first);
         }
         first = cursor;
+      } else {
+        cursor.releaseBuffers();
       }
     }
     currentCursors.clear();

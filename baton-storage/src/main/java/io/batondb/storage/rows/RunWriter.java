@@ -46,6 +46,7 @@ final class RunWriter {
   private final RunFileWriter file;
   private final CRC32C checksum = new CRC32C();
   private final List<PendingPage> pendingPages = new ArrayList<>();
+  private final IndexPage.Builder page = new IndexPage.Builder();
   private byte[] frame = new byte[0];
   private ByteBuffer block = ByteBuffer.allocate(2 * TARGET_BLOCK_BYTES);
   private long[] blockHashes = new long[64];
@@ -60,7 +61,6 @@ final class RunWriter {
     final long id = ThreadLocalRandom.current().nextLong();
     final Compression compression;
     final long fileOffset;
-    final IndexPage.Builder page = new IndexPage.Builder();
     final PageTable.Builder pageTable = new PageTable.Builder();
     byte[] blockSeparator = new byte[0];
     byte[] pageSeparator = new byte[0];
@@ -86,6 +86,7 @@ final class RunWriter {
   void startRun(Compression compression) {
     run = new State(compression, file.getLength());
     checksum.reset();
+    page.reset();
     pendingPages.clear();
     block.clear();
   }
@@ -195,7 +196,7 @@ final class RunWriter {
             : fromKey;
     startBlockEntry(1);
     // No frame is this short.
-    run.page.addBlock(run.blockSeparator, getOffset(), 0, new long[1], 1);
+    page.addBlock(run.blockSeparator, getOffset(), 0, new long[1], 1);
     run.blockSeparator = toKey == null ? fromKey : toKey;
     run.rawBytes++;
   }
@@ -206,11 +207,11 @@ final class RunWriter {
 
   /** Makes room in the current page for the entry of the next block. */
   private void startBlockEntry(int hashCount) throws IOException {
-    if (!run.page.hasRoom(run.blockSeparator.length, hashCount)
-        || run.page.getCoveredBytes() >= MAX_PAGE_COVERED_BYTES) {
+    if (!page.hasRoom(run.blockSeparator.length, hashCount)
+        || page.getCoveredBytes() >= MAX_PAGE_COVERED_BYTES) {
       finishPage();
     }
-    if (run.page.isEmpty()) {
+    if (page.isEmpty()) {
       run.pageSeparator = run.blockSeparator;
     }
   }
@@ -222,25 +223,25 @@ final class RunWriter {
     startBlockEntry(run.blockHashCount);
     long offset = getOffset();
     int frameBytes = writeFrame(block.array(), 0, block.position(), run.compression);
-    run.page.addBlock(run.blockSeparator, offset, frameBytes, blockHashes, run.blockHashCount);
+    page.addBlock(run.blockSeparator, offset, frameBytes, blockHashes, run.blockHashCount);
     block.clear();
     run.blockHashCount = 0;
     run.blockRawBytes = 0;
   }
 
   private void finishPage() throws IOException {
-    int lineCount = run.page.getFilterLineCount();
-    pendingPages.add(new PendingPage(run.pageSeparator, run.page.buildPage(run.id), lineCount));
+    int lineCount = page.getFilterLineCount();
+    pendingPages.add(new PendingPage(run.pageSeparator, page.buildPage(run.id), lineCount));
     if (pendingPages.size() == PageTable.GROUP_PAGE_COUNT) {
       writePendingPages();
     }
   }
 
   private void writePendingPages() throws IOException {
-    for (PendingPage page : pendingPages) {
+    for (PendingPage pending : pendingPages) {
       run.pageTable.addPage(
-          page.separator(), getOffset(), page.content().length, page.filterLineCount());
-      writeFrame(page.content(), 0, page.content().length, Compression.NONE);
+          pending.separator(), getOffset(), pending.content().length, pending.filterLineCount());
+      writeFrame(pending.content(), 0, pending.content().length, Compression.NONE);
     }
     pendingPages.clear();
   }
