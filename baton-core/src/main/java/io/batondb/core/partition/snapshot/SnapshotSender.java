@@ -118,9 +118,7 @@ public final class SnapshotSender {
   private boolean isResponding(Receiver receiver) {
     SnapshotSession session = sessions.get(receiver);
     return raft.hasRecentResponse(receiver.memberId())
-        || (session != null
-            && session.getIdleMillis() < RESPONSE_TIMEOUT_MILLIS
-            && !session.isReceived());
+        || (session != null && session.getIdleMillis() < RESPONSE_TIMEOUT_MILLIS);
   }
 
   /**
