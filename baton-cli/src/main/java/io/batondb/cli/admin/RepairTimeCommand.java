@@ -74,7 +74,7 @@ public final class RepairTimeCommand implements Subcommand {
     // Each replica has reclaimed other rows under the wrong time.
     List<Table> tables =
         session.call(ClientCore::listTables).stream()
-            .filter(table -> table.schema().ttl() != null)
+            .filter(table -> table.schema().ttl() != null || table.ttlChanges() != null)
             .toList();
     VerifyReport report = new Verifier(session, null, output::printProgress).restoreTables(tables);
     report.errors().forEach(output::printProgress);

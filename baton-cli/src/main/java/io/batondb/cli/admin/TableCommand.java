@@ -8,6 +8,7 @@ import io.batondb.cli.TextTable;
 import io.batondb.client.ClientCore;
 import io.batondb.format.TableDescription;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.DurationFormat;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.schema.Column;
@@ -63,7 +64,7 @@ public final class TableCommand {
     @Option(
         names = "--ttl",
         paramLabel = "DURATION",
-        description = "Rows expire this long after they were written. It cannot be changed later.")
+        description = "Rows expire this long after they were written.")
     @Nullable Duration ttl;
 
     @Option(
@@ -159,6 +160,28 @@ public final class TableCommand {
       throws InterruptedException {
     try (PairSession session = connection.openSession()) {
       printTable(session.call(client -> client.addColumn(name, column)), output);
+    }
+  }
+
+  @Command(name = "set-ttl", description = "Changes the time to live of all rows. Expired rows never return.")
+  void setTtl(
+      @Parameters(index = "0", paramLabel = "TABLE") String name,
+      @Parameters(index = "1", paramLabel = "DURATION|none") String text,
+      @Option(names = "--ttl-column", paramLabel = "COLUMN", description = "For a table's first time to live: counts it from this timestamp column.")
+          @Nullable String column,
+      @Option(names = "--confirm", paramLabel = "TABLE", description = "The table's name again. Needed if rows may expire at once.")
+          @Nullable String confirmation,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    Duration ttl = text.equals("none") ? null : output.parseUsage(() -> DurationFormat.parse(text));
+    output.requireUsage(ttl != null || column == null, "--ttl-column needs a duration");
+    try (PairSession session = connection.openSession()) {
+      Duration current = session.resolveTable(name).table().schema().ttl();
+      output.requireUsage(
+          ttl == null || (current != null && ttl.compareTo(current) >= 0) || name.equals(confirmation),
+          "this deletes every row of table %s that is older than %s, for good; pass --confirm %s".formatted(name, text, name));
+      printTable(session.call(client -> client.setTtl(name, ttl, column)), output);
     }
   }
 

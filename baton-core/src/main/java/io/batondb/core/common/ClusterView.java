@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterView(
     PairView pair,
-    Map<Integer, RowCodec> codecsByTable,
+    Map<Integer, TableCodec> codecsByTable,
     @Nullable InboundLinks links,
     Map<Long, LossReport> lossReportsByEpoch,
     Recoveries recoveries,
@@ -56,20 +56,20 @@ public record ClusterView(
    * @throws BatonException NOT_FOUND if the catalog has no such table
    */
   public RowCodec getCodec(int tableId) {
-    RowCodec codec = codecsByTable.get(tableId);
+    TableCodec codec = codecsByTable.get(tableId);
     if (codec == null) {
       throw new BatonException(
           ErrorCode.NOT_FOUND,
           "tableId=%d does not exist in catalog version=%d"
               .formatted(tableId, getCatalog().version()));
     }
-    return codec;
+    return codec.rows();
   }
 
-  /** Returns null if the catalog has no such table, or the table has no time to live. */
+  /** Returns null if the catalog has no such table, or the table has never had a time to live. */
   public @Nullable ExpiryRule findExpiryRule(int tableId) {
-    RowCodec codec = codecsByTable.get(tableId);
-    return codec == null ? null : codec.findExpiryRule();
+    TableCodec codec = codecsByTable.get(tableId);
+    return codec == null ? null : codec.expiryRule();
   }
 
   /** Returns the links that start at this cluster, or none while {@link #isAwaitingLinks}. */

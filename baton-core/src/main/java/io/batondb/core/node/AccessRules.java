@@ -85,6 +85,7 @@ final class AccessRules {
           AdminRequest.CreateTable _,
           AdminRequest.AddColumn _,
           AdminRequest.DropTable _,
+          AdminRequest.SetTtl _,
           AdminRequest.PurgeTable _,
           AdminRequest.UndropTable _,
           AdminRequest.CreateLink _,

@@ -16,6 +16,14 @@ public record Retention(@Nullable ExpiryRule rule, long timeMicros, long horizon
   /** Keeps every mutation. */
   public static final Retention NONE = new Retention(null, 0, 0);
 
+  /**
+   * Returns the retention at the stream time {@code timeMicros}, also after a change of the time to
+   * live.
+   */
+  public static Retention atTime(@Nullable ExpiryRule rule, long timeMicros, long horizon) {
+    return new Retention(rule, rule == null ? timeMicros : rule.shiftTime(timeMicros), horizon);
+  }
+
   /** What is left of the winning mutation of a key. */
   public enum Visibility {
     ROW,

@@ -123,6 +123,14 @@ public sealed interface AdminRequest extends Message {
   record PurgeTable(int tableId) implements Change {}
 
   /**
+   * Returns the {@link Catalog} in which the table has this time to live.
+   *
+   * @param ttlMicros null for none
+   * @param column null for the table's own, or else the write time
+   */
+  record SetTtl(int tableId, @Nullable Long ttlMicros, @Nullable String column) implements Change {}
+
+  /**
    * Returns an {@link ActionsResponse} with at most {@code limit} actions. Needs the role store.
    */
   record GetActions(int limit) implements Query {}

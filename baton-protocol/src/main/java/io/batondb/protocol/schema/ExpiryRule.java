@@ -6,6 +6,7 @@ import io.batondb.protocol.DurationFormat;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +33,24 @@ public final class ExpiryRule {
 
   private final KeyCodec keyCodec;
 
+  private final @Nullable TtlChanges changes;
+
   private ExpiryRule(Duration ttl, Source source, int columnPosition, KeyCodec keyCodec) {
+    this(ttl, source, columnPosition, keyCodec, null);
+  }
+
+  private ExpiryRule(
+      Duration ttl,
+      Source source,
+      int columnPosition,
+      KeyCodec keyCodec,
+      @Nullable TtlChanges changes) {
+    this.changes = changes;
     this.ttl = ttl;
     this.source = source;
     this.columnPosition = columnPosition;
     this.keyCodec = keyCodec;
-    ttlMicros = ttl.toNanos() / 1000;
+    ttlMicros = changes == null ? ttl.toNanos() / 1000 : changes.firstTtlMicros();
   }
 
   /** Validates the time to live of {@code schema}, and returns null if it has none. */
@@ -72,6 +85,43 @@ public final class ExpiryRule {
             ttl, Source.VALUE, Arrays.binarySearch(layout.valueIndexes, index), keyCodec);
   }
 
+  /**
+   * Returns the rule for the replicas of {@code table}, or null if it has never had a time to live.
+   * Its expiry times must be compared with {@link #shiftTime}.
+   */
+  public static @Nullable ExpiryRule forReplica(Table table, RowCodec codec) {
+    TtlChanges changes = table.ttlChanges();
+    if (changes == null) {
+      return codec.findExpiryRule();
+    }
+    TableSchema schema = table.schema();
+    Duration ttl = Objects.requireNonNullElse(schema.ttl(), DurationFormat.MAX_DURATION);
+    ExpiryRule rule =
+        Objects.requireNonNull(
+            new RowCodec(
+                    new TableSchema(
+                        schema.columns(),
+                        schema.partitionKey(),
+                        schema.sortKey(),
+                        ttl,
+                        changes.column()))
+                .findExpiryRule());
+    return new ExpiryRule(ttl, rule.source, rule.columnPosition, rule.keyCodec, changes);
+  }
+
+  /**
+   * Returns the expiry time up to which rows have expired at {@code timeMicros}; see {@link
+   * TtlChanges}.
+   */
+  public long shiftTime(long timeMicros) {
+    return changes == null ? timeMicros : changes.shiftTime(timeMicros);
+  }
+
+  public boolean hasChanged() {
+    return changes != null;
+  }
+
+  /** Returns the current time to live. */
   public Duration getTtl() {
     return ttl;
   }

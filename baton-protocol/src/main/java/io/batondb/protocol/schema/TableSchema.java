@@ -10,7 +10,7 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
- * The columns, key and time to live of a table. Columns are only ever appended, and the rest never
+ * The columns, key and time to live of a table. Columns are only ever appended, and the key never
  * changes.
  *
  * @param ttl how long a row lives, from 1 s; null if rows never expire
@@ -45,6 +45,10 @@ public record TableSchema(
             sortKey,
             ttl == null ? "" : ", ttl=" + DurationFormat.format(ttl),
             ttlColumn == null ? "" : ", ttlColumn=" + ttlColumn);
+  }
+
+  public TableSchema withoutTtl() {
+    return new TableSchema(columns, partitionKey, sortKey);
   }
 
   /** Returns this schema with rows that expire {@code timeToLive} after they were written. */

@@ -161,6 +161,7 @@ final class ClientFormats {
         .addJson(88, AdminRequest.ActionsResponse.class)
         .addJson(85, AdminRequest.Attributed.class)
         .addJson(84, AdminRequest.PurgeTable.class)
+        .addJson(69, AdminRequest.SetTtl.class)
         .addJson(44, AdminRequest.GetStatus.class)
         .addJson(45, AdminRequest.StatusResponse.class)
         .addJson(46, AdminRequest.StartTransition.class)

@@ -178,6 +178,45 @@ final class TableChangeScenarioTest {
     }
   }
 
+  @SeededTest
+  void raisedTtlKeepsTheLiveRowsOnEveryReplicaAndRestoresNoExpiredOne(long seed) {
+    startSimulation(seed);
+    simulation.awaitResult(client.createTable(TABLE, SCHEMA.withTtl(Duration.ofSeconds(30))));
+    putRows(0, KEY_COUNT / 2);
+    simulation.runFor(Duration.ofSeconds(32));
+    putRows(KEY_COUNT / 2, KEY_COUNT);
+    Duration ttl = seed % 2 == 0 ? null : Duration.ofHours(1);
+    simulation.awaitResult(client.setTtl(TABLE, ttl, null));
+    assertThat(countRows(TABLE)).isEqualTo(KEY_COUNT / 2);
+    simulation.runFor(Duration.ofSeconds(70));
+    assertThat(countRows(TABLE)).isEqualTo(KEY_COUNT / 2);
+    Scenario.completeSwitchover(simulation);
+    assertThat(countRows(TABLE)).isEqualTo(KEY_COUNT / 2);
+    assertThat(simulation.awaitResult(client.createTable(TABLE, SCHEMA.withTtl(Duration.ofSeconds(30)))).schema().ttl())
+        .isEqualTo(ttl);
+
+    simulation.awaitResult(client.setTtl(TABLE, Duration.ofSeconds(20), null));
+    putRows(0, 1);
+    assertThat(countRows(TABLE)).isEqualTo(1);
+    simulation.awaitResult(client.setTtl(TABLE, Duration.ofDays(1), null));
+    assertThat(countRows(TABLE)).isEqualTo(1);
+  }
+
+  @SeededTest
+  void firstTtlExpiresTheStoredRows(long seed) {
+    startSimulation(seed);
+    simulation.awaitResult(client.createTable(TABLE, SCHEMA));
+    putRows(0, KEY_COUNT / 2);
+    simulation.runFor(Duration.ofSeconds(20));
+    putRows(KEY_COUNT / 2, KEY_COUNT);
+    simulation.awaitResult(client.setTtl(TABLE, Duration.ofSeconds(15), null));
+    assertThat(countRows(TABLE)).isEqualTo(KEY_COUNT / 2);
+    simulation.runFor(Duration.ofSeconds(16));
+    assertThat(countRows(TABLE)).isZero();
+    assertThatThrownBy(() -> simulation.awaitResult(client.setTtl(TABLE, Duration.ofDays(1), "id")))
+        .hasMessageContaining("counts from the write");
+  }
+
   private void putRows(int fromId, int toId) {
     IntStream.range(fromId, toId)
         .forEach(id -> simulation.awaitResult(client.put(TABLE, Map.of("id", id))));

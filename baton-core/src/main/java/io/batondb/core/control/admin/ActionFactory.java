@@ -7,6 +7,7 @@ import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
               "tableId=%d, keep=%s"
                   .formatted(
                       drop.tableId(), DurationFormat.format(Duration.ofMillis(drop.keepMillis()))));
+      case AdminRequest.SetTtl set ->
+          createAction(
+              "table set-ttl",
+              getTableName.apply(set.tableId()),
+              "ttl=" + (set.ttlMicros() == null ? "none" : DurationFormat.format(Duration.of(set.ttlMicros(), ChronoUnit.MICROS))));
       case AdminRequest.UndropTable undrop ->
           createAction("table undrop", undrop.name(), "tableId=" + undrop.tableId());
       case AdminRequest.CreateLink create ->

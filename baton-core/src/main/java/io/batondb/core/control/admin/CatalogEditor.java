@@ -12,7 +12,11 @@ import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import io.batondb.protocol.schema.TtlChanges;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -23,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * nothing, and so does one that throws.
  */
 final class CatalogEditor {
+  private static final int MAX_TTL_CHANGE_COUNT = 256;
+
   private final Catalog stored;
 
   /** Includes the dropped tables that can still be restored. */
@@ -69,7 +75,10 @@ final class CatalogEditor {
     var table = new Table(nextTableId, name, new RowCodec(schema).getSchema(), epoch);
     Table existing = liveTablesByName.get(name);
     if (existing != null) {
-      if (!existing.schema().equals(schema)) {
+      // An application that creates its tables at start must survive a change of their time to live.
+      if (existing.ttlChanges() == null
+          ? !existing.schema().equals(schema)
+          : !existing.schema().withoutTtl().equals(schema.withoutTtl())) {
         throw BatonException.conflict(
             "table=%s exists with another schema: %s", name, existing.schema().describe());
       }
@@ -108,6 +117,46 @@ final class CatalogEditor {
                 schema.ttl(),
                 schema.ttlColumn()));
     putTable(table.withSchema(codec.getSchema()));
+  }
+
+  /** See {@link TtlChanges#appendStep}. */
+  void setTtl(int tableId, @Nullable Long ttlMicros, @Nullable String column, long previousUntilMicros) {
+    Table table = getLiveTable(tableId);
+    TableSchema schema = table.schema();
+    TtlChanges changes = table.ttlChanges();
+    if (changes == null && schema.ttl() != null) {
+      changes = new TtlChanges(schema.ttl().toNanos() / 1000, schema.ttlColumn(), List.of());
+    }
+    if (changes != null && column != null && !column.equals(changes.column())) {
+      throw BatonException.conflict(
+          "the time to live of table=%s counts from %s, which cannot change",
+          table.name(), Objects.requireNonNullElse(changes.column(), "the write"));
+    }
+    TableSchema next =
+        ttlMicros == null
+            ? schema.withoutTtl()
+            : new TableSchema(
+                schema.columns(),
+                schema.partitionKey(),
+                schema.sortKey(),
+                Duration.of(ttlMicros, ChronoUnit.MICROS),
+                changes == null ? column : changes.column());
+    if (new RowCodec(next).getSchema().equals(schema)) {
+      return;
+    }
+    if (changes != null && changes.steps().size() >= MAX_TTL_CHANGE_COUNT) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the time to live of table=%s has been changed %d times, which is the limit"
+              .formatted(table.name(), MAX_TTL_CHANGE_COUNT));
+    }
+    putTable(
+        table.withTtl(
+            next,
+            changes == null
+                ? new TtlChanges(Objects.requireNonNull(ttlMicros), column, List.of())
+                : changes.appendStep(previousUntilMicros, ttlMicros),
+            getNextVersion()));
   }
 
   /** Hides a live table, whose rows stay until {@code drop} says. */

@@ -147,6 +147,7 @@ final class ChangeGuard {
       case AdminRequest.AddColumn add -> "table/" + getTableName(batch, add.tableId());
       case AdminRequest.DropTable drop -> "table/" + getTableName(batch, drop.tableId());
       case AdminRequest.PurgeTable purge -> "table/" + getTableName(batch, purge.tableId());
+      case AdminRequest.SetTtl set -> "table/" + getTableName(batch, set.tableId());
       case AdminRequest.UndropTable undrop -> "table/" + getTableName(batch, undrop.tableId());
       case AdminRequest.CreateLink create -> "link/" + create.link().name();
       case AdminRequest.UpdateLink change -> "link/" + change.name();

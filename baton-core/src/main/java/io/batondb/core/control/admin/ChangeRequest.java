@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one attempt of an {@link AdminRequest.Change}. */
 final class ChangeRequest {
+  /** A leader may let rows expire under the previous time to live until its lease has ended. */
+  private static final long TTL_OVERLAP_MICROS = 3 * LeaseGrant.DURATION_MILLIS * 1000;
+
   private final ControlContext context;
   private final StatusCollector statusCollector;
   private final ChangeBarrier barrier;
@@ -65,6 +68,11 @@ final class ChangeRequest {
           changeCatalog(responder, (editor, _) -> dropTable(editor, drop));
       case AdminRequest.PurgeTable purge ->
           changeCatalog(responder, (editor, _) -> editor.purgeDroppedTable(purge.tableId()));
+      case AdminRequest.SetTtl set ->
+          changeCatalog(
+              responder,
+              (editor, _) ->
+                  editor.setTtl(set.tableId(), set.ttlMicros(), set.column(), context.clock().requireTimeMicros() + TTL_OVERLAP_MICROS));
       case AdminRequest.UndropTable undrop ->
           changeCatalog(
               responder, (editor, _) -> editor.undropTable(undrop.tableId(), undrop.name()));

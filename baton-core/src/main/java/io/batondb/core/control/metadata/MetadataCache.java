@@ -2,6 +2,7 @@ package io.batondb.core.control.metadata;
 
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.common.TableCodec;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.DefinitionVersions;
 import io.batondb.core.message.LoadChangeLog;
@@ -20,7 +21,6 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
@@ -66,7 +66,7 @@ public final class MetadataCache {
   private final LoadStates loads = new LoadStates();
   private @Nullable InboundLinks links;
   private final ViewTracker viewTracker = new ViewTracker();
-  private Map<Integer, RowCodec> codecsByTable = Map.of();
+  private Map<Integer, TableCodec> codecsByTable = Map.of();
   private Map<Long, LossReport> lossReportsByEpoch = Map.of();
   private @Nullable ClusterView clusterView;
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
@@ -306,14 +306,12 @@ public final class MetadataCache {
 
   /** Runs on the owner thread while writes wait, so it keeps the codecs of unchanged tables. */
   private void updateCodecs(Catalog catalog) {
-    var codecs = new HashMap<Integer, RowCodec>();
+    var codecs = new HashMap<Integer, TableCodec>();
     for (Table table : catalog.listAllTables()) {
-      RowCodec codec = codecsByTable.get(table.id());
+      TableCodec codec = codecsByTable.get(table.id());
       codecs.put(
           table.id(),
-          codec != null && codec.getSchema().equals(table.schema())
-              ? codec
-              : new RowCodec(table.schema()));
+          codec != null && codec.table().equals(table) ? codec : TableCodec.create(table));
     }
     codecsByTable = Map.copyOf(codecs);
   }

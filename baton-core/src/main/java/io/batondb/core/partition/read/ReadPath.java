@@ -126,7 +126,7 @@ public final class ReadPath {
                   : context.clock().computeStalenessMillis(log.getHead().timeMillis());
           readRows(
               query.withRetention(
-                  new Retention(rule, getExpiryTimeMicros(request.consistency()), 0)),
+                  Retention.atTime(rule, getExpiryTimeMicros(request.consistency()), 0)),
               stalenessMillis,
               counted);
         });

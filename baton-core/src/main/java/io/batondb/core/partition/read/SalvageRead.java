@@ -42,14 +42,15 @@ public final class SalvageRead {
     }
     Retention visible =
         log.getState().copyHorizons().getVisible(request.tableId(), context.getView());
+    long streamMicros = log.getState().getHead().timeMillis() * 1000;
     long nowMicros =
-        visible.timeMicros() > context.clock().getTimeMicros()
+        streamMicros > context.clock().getTimeMicros()
             ? context.clock().requireTimeMicros()
             : context.clock().getTimeMicros();
     var retention =
-        new Retention(
+        Retention.atTime(
             visible.rule(),
-            Math.min(visible.timeMicros(), nowMicros),
+            Math.min(streamMicros, nowMicros),
             Math.min(visible.horizon(), nowMicros));
     Responder counted = context.memory().getReads().reserveRead(Limits.MAX_PAGE_BYTES, responder);
     context

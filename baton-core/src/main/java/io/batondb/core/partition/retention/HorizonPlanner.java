@@ -90,7 +90,8 @@ public final class HorizonPlanner {
    */
   private long computeReclaimTime(ExpiryRule rule) {
     long stepMillis = getStepMillis(rule.getTtl().toMillis());
-    return (state.getHead().timeMillis() / stepMillis - 1) * stepMillis;
+    return rule.shiftTime((state.getHead().timeMillis() / stepMillis - 1) * stepMillis * 1000)
+        / 1000;
   }
 
   /**

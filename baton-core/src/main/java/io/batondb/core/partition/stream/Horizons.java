@@ -2,6 +2,7 @@ package io.batondb.core.partition.stream;
 
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.port.Retention;
+import io.batondb.protocol.schema.ExpiryRule;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,12 +35,19 @@ public record Horizons(long timeMillis, Map<Integer, TableHorizon> horizonsByTab
 
   /** Returns the retention that defines the table's contents at this position. */
   public Retention getVisible(int tableId, ClusterView view) {
-    return new Retention(
+    return Retention.atTime(
         view.findExpiryRule(tableId), timeMillis * 1000, getHorizon(tableId).version());
   }
 
   /** Returns the retention for a disk or a copy, whose stream a failover may still rewind. */
   public Retention getReclaimable(int tableId, ClusterView view) {
-    return getHorizon(tableId).getReclaimable(view.findExpiryRule(tableId));
+    ExpiryRule rule = view.findExpiryRule(tableId);
+    Retention reclaimable = getHorizon(tableId).getReclaimable(rule);
+    // A repair of the time knows no shift, so it may leave the stream's reclaim time too late.
+    return rule != null
+            && rule.hasChanged()
+            && reclaimable.timeMicros() > rule.shiftTime(timeMillis * 1000)
+        ? Retention.atTime(rule, timeMillis * 1000, reclaimable.horizon())
+        : reclaimable;
   }
 }

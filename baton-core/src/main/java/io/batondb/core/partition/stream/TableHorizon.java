@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param version rows below it are refused, and tombstones below it are invisible
  * @param reclaimVersion an earlier {@code version} that the other cluster has too; tombstones below
  *     it may be collected
- * @param reclaimTimeMillis rows that had expired at this stream time may be reclaimed
+ * @param reclaimTimeMillis rows with an expiry time up to this may be reclaimed. It includes the
+ *     shift of a changed time to live, so a replica with an old catalog reclaims no more.
  */
 public record TableHorizon(long version, long reclaimVersion, long reclaimTimeMillis) {
   public static final TableHorizon NONE = new TableHorizon(0, 0, 0);
