@@ -337,12 +337,14 @@ public final class ClientCore {
   }
 
   /** See {@link AdminRequest.SetTtl}. */
-  public CompletableFuture<Table> setTtl(String table, @Nullable Duration ttl, @Nullable String column) {
+  public CompletableFuture<Table> setTtl(
+      String table, @Nullable Duration ttl, @Nullable String column) {
     long deadlineNanos = router.computeDeadline(timeout);
     Long ttlMicros = ttl == null ? null : ttl.toNanos() / 1000;
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
-            callForTable(table, new AdminRequest.SetTtl(found.id(), ttlMicros, column), deadlineNanos));
+            callForTable(
+                table, new AdminRequest.SetTtl(found.id(), ttlMicros, column), deadlineNanos));
   }
 
   /** Restores the latest dropped {@code table} as {@code newName}. */

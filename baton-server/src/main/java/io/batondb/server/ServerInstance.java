@@ -22,6 +22,7 @@ import io.batondb.server.rolestore.RoleStoreCopier;
 import io.batondb.server.rolestore.RoleStoreLogin;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
 import io.batondb.server.warmup.WarmUpTrigger;
+import io.batondb.storage.log.LogSettings;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.LocalRowStore;
 import io.batondb.storage.rows.RowStoreSettings;
@@ -112,7 +113,12 @@ final class ServerInstance implements Disk {
   private Node createNode(Consumer<Throwable> onFatal) throws IOException {
     Scheduler scheduler = runtime.getScheduler();
 
-    var log = WriteAheadLog.open(directory.getLogDirectory(), scheduler, onFatal);
+    var log =
+        WriteAheadLog.open(
+            directory.getLogDirectory(),
+            LogSettings.DEFAULT.withErasureDelay(config.getErasureDelay()),
+            scheduler,
+            onFatal);
     closeActions.addFirst(log::close);
     long heapBytes = Runtime.getRuntime().maxMemory();
     NodeSettings settings = config.createNodeSettings(heapBytes);

@@ -163,13 +163,22 @@ public final class TableCommand {
     }
   }
 
-  @Command(name = "set-ttl", description = "Changes the time to live of all rows. Expired rows never return.")
+  @Command(
+      name = "set-ttl",
+      description = "Changes the time to live of all rows. Expired rows never return.")
   void setTtl(
       @Parameters(index = "0", paramLabel = "TABLE") String name,
       @Parameters(index = "1", paramLabel = "DURATION|none") String text,
-      @Option(names = "--ttl-column", paramLabel = "COLUMN", description = "For a table's first time to live: counts it from this timestamp column.")
+      @Option(
+              names = "--ttl-column",
+              paramLabel = "COLUMN",
+              description =
+                  "For a table's first time to live: counts it from this timestamp column.")
           @Nullable String column,
-      @Option(names = "--confirm", paramLabel = "TABLE", description = "The table's name again. Needed if rows may expire at once.")
+      @Option(
+              names = "--confirm",
+              paramLabel = "TABLE",
+              description = "The table's name again. Needed if rows may expire at once.")
           @Nullable String confirmation,
       @Mixin SessionOptions connection,
       @Mixin OutputOptions output)
@@ -179,8 +188,11 @@ public final class TableCommand {
     try (PairSession session = connection.openSession()) {
       Duration current = session.resolveTable(name).table().schema().ttl();
       output.requireUsage(
-          ttl == null || (current != null && ttl.compareTo(current) >= 0) || name.equals(confirmation),
-          "this deletes every row of table %s that is older than %s, for good; pass --confirm %s".formatted(name, text, name));
+          ttl == null
+              || (current != null && ttl.compareTo(current) >= 0)
+              || name.equals(confirmation),
+          "this deletes every row of table %s that is older than %s, for good; pass --confirm %s"
+              .formatted(name, text, name));
       printTable(session.call(client -> client.setTtl(name, ttl, column)), output);
     }
   }

@@ -192,7 +192,11 @@ final class TableChangeScenarioTest {
     assertThat(countRows(TABLE)).isEqualTo(KEY_COUNT / 2);
     Scenario.completeSwitchover(simulation);
     assertThat(countRows(TABLE)).isEqualTo(KEY_COUNT / 2);
-    assertThat(simulation.awaitResult(client.createTable(TABLE, SCHEMA.withTtl(Duration.ofSeconds(30)))).schema().ttl())
+    assertThat(
+            simulation
+                .awaitResult(client.createTable(TABLE, SCHEMA.withTtl(Duration.ofSeconds(30))))
+                .schema()
+                .ttl())
         .isEqualTo(ttl);
 
     simulation.awaitResult(client.setTtl(TABLE, Duration.ofSeconds(20), null));

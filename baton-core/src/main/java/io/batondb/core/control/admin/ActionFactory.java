@@ -37,7 +37,10 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
           createAction(
               "table set-ttl",
               getTableName.apply(set.tableId()),
-              "ttl=" + (set.ttlMicros() == null ? "none" : DurationFormat.format(Duration.of(set.ttlMicros(), ChronoUnit.MICROS))));
+              "ttl="
+                  + (set.ttlMicros() == null
+                      ? "none"
+                      : DurationFormat.format(Duration.of(set.ttlMicros(), ChronoUnit.MICROS))));
       case AdminRequest.UndropTable undrop ->
           createAction("table undrop", undrop.name(), "tableId=" + undrop.tableId());
       case AdminRequest.CreateLink create ->

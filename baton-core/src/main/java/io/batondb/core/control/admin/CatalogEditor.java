@@ -10,13 +10,13 @@ import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
+import io.batondb.protocol.schema.TtlChanges;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
-import io.batondb.protocol.schema.TtlChanges;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -75,7 +75,8 @@ final class CatalogEditor {
     var table = new Table(nextTableId, name, new RowCodec(schema).getSchema(), epoch);
     Table existing = liveTablesByName.get(name);
     if (existing != null) {
-      // An application that creates its tables at start must survive a change of their time to live.
+      // An application that creates its tables at start must survive a change of their time to
+      // live.
       if (existing.ttlChanges() == null
           ? !existing.schema().equals(schema)
           : !existing.schema().withoutTtl().equals(schema.withoutTtl())) {
@@ -120,7 +121,8 @@ final class CatalogEditor {
   }
 
   /** See {@link TtlChanges#appendStep}. */
-  void setTtl(int tableId, @Nullable Long ttlMicros, @Nullable String column, long previousUntilMicros) {
+  void setTtl(
+      int tableId, @Nullable Long ttlMicros, @Nullable String column, long previousUntilMicros) {
     Table table = getLiveTable(tableId);
     TableSchema schema = table.schema();
     TtlChanges changes = table.ttlChanges();

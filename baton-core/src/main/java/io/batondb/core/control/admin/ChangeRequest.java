@@ -72,7 +72,11 @@ final class ChangeRequest {
           changeCatalog(
               responder,
               (editor, _) ->
-                  editor.setTtl(set.tableId(), set.ttlMicros(), set.column(), context.clock().requireTimeMicros() + TTL_OVERLAP_MICROS));
+                  editor.setTtl(
+                      set.tableId(),
+                      set.ttlMicros(),
+                      set.column(),
+                      context.clock().requireTimeMicros() + TTL_OVERLAP_MICROS));
       case AdminRequest.UndropTable undrop ->
           changeCatalog(
               responder, (editor, _) -> editor.undropTable(undrop.tableId(), undrop.name()));
