@@ -111,7 +111,7 @@ class PauseScenarioTest {
     Scenario.completeSwitchover(simulation);
     Scenario.completeSwitchover(simulation);
 
-    assertThat(finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(190);
+    assertThat(Scenario.finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(190);
   }
 
   @ParameterizedTest
@@ -135,7 +135,7 @@ class PauseScenarioTest {
     controller.kill();
     controller.start();
 
-    assertThat(finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(700);
+    assertThat(Scenario.finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(700);
   }
 
   @SeededTest
@@ -149,7 +149,8 @@ class PauseScenarioTest {
 
     assertThat(change.outcome()).isEqualTo(RoleChange.Outcome.ROLLED_BACK);
     // A remote client's write began half a round trip before the fence.
-    assertThat(finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(1000 + 200 + 40);
+    assertThat(Scenario.finishAndGetMaxWaitMillis(simulation, startTime))
+        .isLessThan(1000 + 200 + 40);
   }
 
   private static Simulation startClients(long seed) {
@@ -159,24 +160,5 @@ class PauseScenarioTest {
     }
     simulation.runFor(Duration.ofSeconds(3));
     return simulation;
-  }
-
-  private static long finishAndGetMaxWaitMillis(Simulation simulation, long startTime) {
-    long endTime = simulation.getHistory().getTime();
-    simulation.finishAndVerify();
-    Scenario.assertNoApplicationErrors(simulation);
-    long writeNanos =
-        simulation.getHistory().getWrites().stream()
-            .filter(write -> write.getInvokedAt() > startTime && write.getInvokedAt() < endTime)
-            .mapToLong(write -> write.getReturnedAt() - write.getInvokedAt())
-            .max()
-            .orElseThrow();
-    long readNanos =
-        simulation.getHistory().getReads().stream()
-            .filter(read -> read.invokedAt() > startTime && read.invokedAt() < endTime)
-            .mapToLong(read -> read.returnedAt() - read.invokedAt())
-            .max()
-            .orElseThrow();
-    return Duration.ofNanos(Math.max(writeNanos, readNanos)).toMillis();
   }
 }

@@ -234,4 +234,24 @@ final class Scenario {
         defaults.snapshotBytesPerSecond(),
         defaults.cursors());
   }
+
+  /** Verifies the run, and returns the longest wait of a write or read since {@code startTime}. */
+  static long finishAndGetMaxWaitMillis(Simulation simulation, long startTime) {
+    long endTime = simulation.getHistory().getTime();
+    simulation.finishAndVerify();
+    assertNoApplicationErrors(simulation);
+    long writeNanos =
+        simulation.getHistory().getWrites().stream()
+            .filter(write -> write.getInvokedAt() > startTime && write.getInvokedAt() < endTime)
+            .mapToLong(write -> write.getReturnedAt() - write.getInvokedAt())
+            .max()
+            .orElseThrow();
+    long readNanos =
+        simulation.getHistory().getReads().stream()
+            .filter(read -> read.invokedAt() > startTime && read.invokedAt() < endTime)
+            .mapToLong(read -> read.returnedAt() - read.invokedAt())
+            .max()
+            .orElseThrow();
+    return Duration.ofNanos(Math.max(writeNanos, readNanos)).toMillis();
+  }
 }

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers of two releases in one pair, and the change of its feature level. */
@@ -78,6 +79,48 @@ class UpgradeScenarioTest {
     assertThat(listStreamLevels()).containsOnly(NEW_LEVEL);
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  /** The clients of six servers use gateways, and those of three do not. */
+  @ParameterizedTest
+  @CsvSource({"3, true", "3, false", "6, true", "6, false"})
+  void noRequestWaitsLongInEitherProcedure(int serverCount, boolean byCluster) {
+    simulation =
+        new Simulation(new EventQueue(1), DeploymentSettings.DEFAULT.withServerCount(serverCount));
+    for (String site : List.of(EAST, WEST)) {
+      simulation.getWorkloads().addClient(site, Scenario.LONG_TIMEOUT).start(Duration.ofMillis(40));
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+    long startTime = simulation.getHistory().getTime();
+
+    if (byCluster) {
+      upgradeTogether(simulation.getPair().getServers(WEST), Duration.ofSeconds(8));
+      Scenario.completeSwitchover(simulation);
+      upgradeTogether(simulation.getPair().getServers(EAST), Duration.ofSeconds(8));
+    } else {
+      simulation
+          .getPair()
+          .getServers()
+          .reversed()
+          .forEach(server -> upgradeTogether(List.of(server), Duration.ofSeconds(2)));
+    }
+
+    assertThat(Scenario.finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(500);
+  }
+
+  private void upgradeTogether(List<SimulatedServer> servers, Duration downtime) {
+    servers.forEach(SimulatedServer::stopGracefully);
+    simulation.runUntil(
+        servers + " had stopped",
+        () -> servers.stream().allMatch(server -> server.findNode() == null));
+    simulation.runFor(downtime);
+    servers.forEach(server -> server.installRelease(NEXT_RELEASE));
+    servers.forEach(SimulatedServer::start);
+    simulation.runUntil(
+        servers + " were ready", () -> servers.stream().allMatch(SimulatedServer::isReady));
+    simulation.runUntil(
+        "a switchover could run",
+        () -> Scenario.getStatus(simulation).switchoverBlockers().isEmpty());
   }
 
   @SeededTest
