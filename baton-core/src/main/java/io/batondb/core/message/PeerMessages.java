@@ -128,18 +128,21 @@ public final class PeerMessages {
   }
 
   private static void writeRaft(RaftEnvelope envelope, ByteBuf output) {
-    int length = envelope.message().getEncodedSize();
     output
         .writeInt(envelope.partition())
         .writeLong(envelope.fromMemberId())
         .writeLong(envelope.toMemberId());
-    output.writeLong(envelope.durableSequence()).ensureWritable(length);
-    envelope.message().writeTo(output.nioBuffer(output.writerIndex(), length));
-    output.writerIndex(output.writerIndex() + length);
+    output.writeLong(envelope.durableSequence());
     StandbyWait wait = envelope.standbyWait();
+    output.writeBoolean(wait.epoch() != 0);
     if (wait.epoch() != 0) {
       output.writeLong(wait.epoch()).writeLong(wait.position());
     }
+    int length = envelope.message().getEncodedSize();
+    envelope
+        .message()
+        .writeTo(output.ensureWritable(length).nioBuffer(output.writerIndex(), length));
+    output.writerIndex(output.writerIndex() + length);
   }
 
   private static RaftEnvelope readRaft(ByteBuf input) {
@@ -147,17 +150,15 @@ public final class PeerMessages {
     long fromMemberId = input.readLong();
     long toMemberId = input.readLong();
     long durableSequence = input.readLong();
-    ByteBuffer body = input.readSlice(input.readableBytes()).nioBuffer();
+    StandbyWait wait =
+        input.readBoolean()
+            ? new StandbyWait(input.readLong(), input.readLong())
+            : StandbyWait.NONE;
+    ByteBuffer body = input.nioBuffer();
+    int start = body.position();
     RaftMessage message = RaftMessage.readFrom(body);
-    long unconfirmedEpoch = body.remaining() >= Long.BYTES ? body.getLong() : 0;
-    long position = body.remaining() >= Long.BYTES ? body.getLong() : Long.MAX_VALUE;
-    return new RaftEnvelope(
-        partition,
-        fromMemberId,
-        toMemberId,
-        durableSequence,
-        message,
-        new StandbyWait(unconfirmedEpoch, position));
+    input.skipBytes(body.position() - start);
+    return new RaftEnvelope(partition, fromMemberId, toMemberId, durableSequence, message, wait);
   }
 
   private static void writePush(StreamPush push, ByteBuf output) {
