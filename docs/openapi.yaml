@@ -103,15 +103,9 @@ paths:
       operationId: queryRows
       summary: Reads a page of one partition key's rows, in sort key order.
       parameters:
-        - name: from
-          in: query
-          description: The inclusive lower bound, with one value per leading sort key column.
-          schema: {type: array, items: {type: string}}
-        - name: to
-          in: query
-          description: The exclusive upper bound, with one value per leading sort key column.
-          schema: {type: array, items: {type: string}}
-        - {name: reverse, in: query, schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/reverse"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/pageToken"
         - $ref: "#/components/parameters/consistency"
@@ -154,6 +148,30 @@ paths:
         - $ref: "#/components/parameters/sequence"
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/queries:
+    parameters:
+      - $ref: "#/components/parameters/table"
+    post:
+      operationId: queryKeys
+      summary: Reads one page for each partition key. The parameters apply to each key, and a page's token continues queryRows of its key.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/reverse"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/consistency"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: array, maxItems: 1000, items: {type: [string, number, boolean]}}
+      responses:
+        "200":
+          description: A page for each key, in the order of the keys.
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/Page"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tables/{table}/loads/{loadId}:
     parameters:
@@ -316,6 +334,17 @@ components:
     table: {name: table, in: path, required: true, schema: {type: string}}
     partitionKey: {name: partitionKey, in: path, required: true, schema: {type: string}}
     loadId: {name: loadId, in: path, required: true, schema: {type: string}}
+    from:
+      name: from
+      in: query
+      description: The inclusive lower bound, with one value per leading sort key column.
+      schema: {type: array, items: {type: string}}
+    to:
+      name: to
+      in: query
+      description: The exclusive upper bound, with one value per leading sort key column.
+      schema: {type: array, items: {type: string}}
+    reverse: {name: reverse, in: query, schema: {type: boolean, default: false}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
     pageToken: {name: pageToken, in: query, description: The previous page's nextPageToken., schema: {type: string}}
     consistency: {name: consistency, in: query, schema: {type: string, enum: [strong, stale], default: strong}}
@@ -327,7 +356,7 @@ components:
     producer:
       name: Baton-Producer
       in: header
-      description: With Baton-Sequence, makes a retry of a single-row write take effect once.
+      description: With Baton-Sequence, makes a retry of a write, or of a whole array, take effect once.
       schema: {type: string, maxLength: 256}
     sequence:
       name: Baton-Sequence

@@ -6,8 +6,6 @@ import io.batondb.producer.Router;
 import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.message.BatchAttributes;
-import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -100,23 +98,9 @@ final class PartitionWriter {
   }
 
   private static PartitionWrite combineRows(List<QueuedRow> rows) {
-    PartitionWrite first = rows.get(0).write();
-    if (rows.size() == 1) {
-      return first;
-    }
-    var combined = new RowBlock.Builder();
-    for (QueuedRow row : rows) {
-      RowBlock.Reader reader = row.write().rows().createReader();
-      while (reader.advance()) {
-        combined.add(reader, RowBlock.NO_VERSION);
-      }
-    }
-    return new PartitionWrite(
-        first.tableId(),
-        first.catalogVersion(),
-        combined.build(),
-        BatchAttributes.NONE,
-        first.requiredEpoch());
+    return rows.size() == 1
+        ? rows.get(0).write()
+        : Mutation.combineWrites(rows.stream().map(QueuedRow::write).toList());
   }
 
   private void reportIfSlow(QueuedRow row, @Nullable ErrorCode error) {
@@ -128,11 +112,7 @@ final class PartitionWriter {
   private void completeRows(List<QueuedRow> rows, Receipt first) {
     for (int index = 0; index < rows.size(); index++) {
       reportIfSlow(rows.get(index), null);
-      rows.get(index)
-          .result()
-          .complete(
-              new Receipt(
-                  first.epoch(), first.partition(), first.position() + index, first.version()));
+      rows.get(index).result().complete(Mutation.computeRowReceipt(first, index));
     }
   }
 }

@@ -28,6 +28,7 @@ final class RowCopier {
   }
 
   KeyRange copyRange(KeyRange range) {
+    byteCount += ROW_OVERHEAD_BYTES;
     return new KeyRange(
         copyValue(range.partitionKey()),
         copyValues(range.fromInclusive()),

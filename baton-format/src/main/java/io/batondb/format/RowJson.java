@@ -140,13 +140,15 @@ public final class RowJson {
         throw BatonException.invalid("column %s appears twice in the row", name);
       }
       isPresent[index] = true;
-      values[index] = readValue(columns.get(index), parser);
+      parser.nextToken();
+      values[index] = readCurrentValue(columns.get(index), parser);
     }
     return values;
   }
 
-  private @Nullable Object readValue(Column column, JsonParser parser) {
-    JsonToken token = parser.nextToken();
+  /** Reads the value of {@code column} at the current token of {@code parser}. */
+  public @Nullable Object readCurrentValue(Column column, JsonParser parser) {
+    JsonToken token = parser.currentToken();
     ColumnType type = column.type();
     if (token == JsonToken.VALUE_NULL) {
       return null;

@@ -6,11 +6,15 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * One write of a {@link ProducerId.Kind#NAMED} producer, whose caller chooses the sequences and may
@@ -21,6 +25,8 @@ import java.util.function.Consumer;
  * partition accepts a duplicate only if it has the same hash for that sequence. A write to the home
  * partition is its own reservation. The other partitions forget what the home partition has
  * forgotten.
+ *
+ * <p>A write to several partitions has one batch in each, all with one sequence and one hash.
  */
 public final class NamedWrite {
   /** A partition's sequences start at 1, and a caller's at 0. */
@@ -29,61 +35,79 @@ public final class NamedWrite {
   private final Router router;
   private final ProducerId producer;
   private final long sequence;
-  private final PartitionWrite write;
+  private final SortedMap<Integer, PartitionWrite> writesByPartition;
   private final long contentHash;
   private final long deadlineNanos;
-  private final CompletableFuture<Receipt> result = new CompletableFuture<>();
-  private long obsoleteSequence;
 
-  /** Prepares {@code write} under the caller's {@code sequence}. */
+  /** Prepares one or more writes to one table under the caller's {@code sequence}. */
   public NamedWrite(
-      Router router, String producerName, long sequence, PartitionWrite write, long deadlineNanos) {
+      Router router,
+      String producerName,
+      long sequence,
+      SortedMap<Integer, PartitionWrite> writesByPartition,
+      long deadlineNanos) {
     this.router = router;
     this.sequence = sequence + SEQUENCE_OFFSET;
-    this.write = write;
+    this.writesByPartition = writesByPartition;
     this.deadlineNanos = deadlineNanos;
     producer = ProducerId.forName(producerName);
     // The encoded rows are equal for every spelling of the same values.
-    long hash = write.rows().computeHash() ^ RowKeys.mixBits(write.tableId());
+    long hash = 0;
+    for (PartitionWrite write : writesByPartition.values()) {
+      hash = RowKeys.mixBits(hash) + write.rows().computeHash();
+    }
+    hash ^= RowKeys.mixBits(getFirstWrite().tableId());
     contentHash = hash == 0 ? 1 : hash;
   }
 
   /**
-   * Sends the write to {@code partition}. The router must have a view.
+   * Reserves the sequence, and then sends the writes. The router must have a view.
    *
-   * @return the receipt, for a retry the original's; CONFLICT if the sequence is not new and the
-   *     write is not known to be a retry
+   * @return by partition, the receipt of its first row, for a retry the original's; CONFLICT if the
+   *     sequence is not new and the write is not known to be a retry
    */
-  public CompletableFuture<Receipt> start(int partition) {
+  public CompletableFuture<Map<Integer, CompletableFuture<Receipt>>> start() {
     int partitionCount = Objects.requireNonNull(router.getView()).topology().partitionCount();
     int homePartition = Math.floorMod(producer.low(), partitionCount);
-    Runnable writeRows =
-        () -> submitBatch(partition, write.rows(), result::complete, result::completeExceptionally);
-    if (partition == homePartition) {
-      writeRows.run();
-    } else {
-      submitBatch(
-          homePartition, RowBlock.EMPTY, reserved -> writeRows.run(), this::failReservation);
-    }
-    return result;
+    PartitionWrite homeWrite = writesByPartition.get(homePartition);
+    CompletableFuture<WriteResponse> reservation =
+        homeWrite != null
+            ? submitBatch(homePartition, homeWrite.rows(), 0, UnaryOperator.identity())
+            : submitBatch(homePartition, RowBlock.EMPTY, 0, NamedWrite::describeFailedReservation);
+    return reservation.thenApply(reserved -> {
+      var receipts = new HashMap<Integer, CompletableFuture<Receipt>>();
+      writesByPartition.forEach((partition, write) -> {
+        CompletableFuture<WriteResponse> response =
+            partition == homePartition
+                ? reservation
+                : submitBatch(
+                    partition, write.rows(), reserved.obsoleteSequence(), UnaryOperator.identity());
+        receipts.put(partition, response.thenApply(WriteResponse::receipt));
+      });
+      return receipts;
+    });
+  }
+
+  private PartitionWrite getFirstWrite() {
+    return writesByPartition.values().iterator().next();
   }
 
   /** The rows have not been sent, so their outcome is known even if the reservation's is not. */
-  private void failReservation(BatonException failure) {
-    result.completeExceptionally(
-        failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
-            ? new BatonException(
-                ErrorCode.UNAVAILABLE,
-                "the row was not sent, because the reservation of its sequence is unconfirmed; retry with the same sequence and content (%s)"
-                    .formatted(failure.getMessage()))
-            : failure);
+  private static BatonException describeFailedReservation(BatonException failure) {
+    return failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+        ? new BatonException(
+            ErrorCode.UNAVAILABLE,
+            "the row was not sent, because the reservation of its sequence is unconfirmed; retry with the same sequence and content (%s)"
+                .formatted(failure.getMessage()))
+        : failure;
   }
 
-  private void submitBatch(
+  private CompletableFuture<WriteResponse> submitBatch(
       int partition,
       RowBlock rows,
-      Consumer<Receipt> onCommitted,
-      Consumer<BatonException> onFailure) {
+      long obsoleteSequence,
+      UnaryOperator<BatonException> mapFailure) {
+    var result = new CompletableFuture<WriteResponse>();
     ProducerPipeline pipeline =
         ProducerPipeline.forProducer(
             router,
@@ -95,20 +119,19 @@ public final class NamedWrite {
                     new IllegalStateException(
                         "a write that may follow any sequence got a gap at cursor=" + cursor)));
     pipeline.setObsoleteSequence(obsoleteSequence);
+    PartitionWrite first = getFirstWrite();
     pipeline.submit(
         Batch.ANY_PREVIOUS,
         sequence,
         new PartitionWrite(
-            write.tableId(),
-            write.catalogVersion(),
+            first.tableId(),
+            first.catalogVersion(),
             rows,
             BatchAttributes.forNamedWrite(contentHash),
-            write.requiredEpoch()),
+            first.requiredEpoch()),
         deadlineNanos,
-        response -> {
-          obsoleteSequence = response.obsoleteSequence();
-          onCommitted.accept(response.receipt());
-        },
-        onFailure);
+        result::complete,
+        failure -> result.completeExceptionally(mapFailure.apply(failure)));
+    return result;
   }
 }

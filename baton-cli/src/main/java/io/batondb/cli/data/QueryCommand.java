@@ -6,29 +6,35 @@ import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.client.KeyRange;
+import io.batondb.client.MultiQuery;
 import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
 import io.batondb.format.TextFormat;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code baton query}. */
-@Command(name = "query", description = "Prints the rows of one partition key, in sort key order.")
+@Command(name = "query", description = "Prints the rows of each partition key, in sort key order.")
 public final class QueryCommand implements Subcommand {
+  /** The first pages of this many keys are read together. */
+  private static final int KEYS_PER_READ = 256;
+
   @Parameters(index = "0", paramLabel = "TABLE")
   String table = "";
 
-  @Parameters(index = "1", paramLabel = "PARTITION_KEY")
-  String partitionKey = "";
+  @Parameters(index = "1..*", arity = "1..*", paramLabel = "PARTITION_KEY")
+  List<String> partitionKeys = new ArrayList<>();
 
   @Option(
       names = "--from",
@@ -48,7 +54,7 @@ public final class QueryCommand implements Subcommand {
   @Option(
       names = "--limit",
       paramLabel = "N",
-      description = "The most rows to print. Default: all.")
+      description = "The most rows to print for each key. Default: all.")
   long limit = Long.MAX_VALUE;
 
   @Mixin FormatOption formatOption = new FormatOption();
@@ -62,22 +68,54 @@ public final class QueryCommand implements Subcommand {
     TextFormat format = formatOption.getFormat(output);
     try (PairSession session = connection.openSession()) {
       RowCodec codec = session.resolveTable(table).codec();
-      KeyRange range = parseRange(codec.getKeyColumns());
-      Page page = readPage(session, range, limit, null);
-      var printer = new RowPrinter(output, codec.getSchema(), format);
-      printer.printRows(page.rows());
-      for (long remaining = limit - page.rows().size();
-          remaining > 0 && page.nextPageToken() != null;
-          remaining -= page.rows().size()) {
-        page = readPage(session, range, remaining, page.nextPageToken());
-        printer.printRows(page.rows());
+      List<KeyRange> ranges =
+          partitionKeys.stream().map(key -> parseRange(codec.getKeyColumns(), key)).toList();
+      RowPrinter printer = null;
+      int keyCount = KEYS_PER_READ;
+      for (int start = 0; start < ranges.size(); ) {
+        List<Page> pages =
+            readFirstPages(
+                session, ranges.subList(start, Math.min(ranges.size(), start + keyCount)));
+        keyCount = pages.size();
+        // A read that fails at once prints nothing.
+        printer = printer != null ? printer : new RowPrinter(output, codec.getSchema(), format);
+        for (Page page : pages) {
+          printPages(session, ranges.get(start++), page, printer);
+        }
       }
-      printer.printFooter();
+      Objects.requireNonNull(printer).printFooter();
     }
     return ExitStatus.OK;
   }
 
-  private KeyRange parseRange(List<Column> keyColumns) {
+  /** Returns the pages of as many leading {@code ranges} as fit in one result. */
+  private List<Page> readFirstPages(PairSession session, List<KeyRange> ranges)
+      throws InterruptedException {
+    try {
+      return session.call(
+          client -> MultiQuery.readPages(client, table, ranges, createOptions(limit), _ -> {}));
+    } catch (BatonException e) {
+      if (e.getCode() != ErrorCode.TOO_LARGE || ranges.size() == 1) {
+        throw e;
+      }
+      return readFirstPages(session, ranges.subList(0, ranges.size() / 2));
+    }
+  }
+
+  private void printPages(PairSession session, KeyRange range, Page firstPage, RowPrinter printer)
+      throws IOException, InterruptedException {
+    Page page = firstPage;
+    printer.printRows(page.rows());
+    for (long remaining = limit - page.rows().size();
+        remaining > 0 && page.nextPageToken() != null;
+        remaining -= page.rows().size()) {
+      ReadOptions options = createOptions(remaining).withPageToken(page.nextPageToken());
+      page = session.call(client -> client.query(table, range, options));
+      printer.printRows(page.rows());
+    }
+  }
+
+  private KeyRange parseRange(List<Column> keyColumns, String partitionKey) {
     List<Column> sortColumns = keyColumns.subList(1, keyColumns.size());
     return new KeyRange(
         RowArguments.parseKeyValues(keyColumns, List.of(partitionKey)).getFirst(),
@@ -86,14 +124,9 @@ public final class QueryCommand implements Subcommand {
         reverse);
   }
 
-  private Page readPage(
-      PairSession session, KeyRange range, long maxRowCount, @Nullable String pageToken)
-      throws InterruptedException {
-    ReadOptions options =
-        consistency
-            .createReadOptions()
-            .withLimit((int) Math.min(maxRowCount, Limits.MAX_PAGE_ROWS))
-            .withPageToken(pageToken);
-    return session.call(client -> client.query(table, range, options));
+  private ReadOptions createOptions(long maxRowCount) {
+    return consistency
+        .createReadOptions()
+        .withLimit((int) Math.min(maxRowCount, Limits.MAX_PAGE_ROWS));
   }
 }

@@ -47,7 +47,7 @@ final class HeaderPolicy {
       case "content-md5", "content-digest", "repr-digest", "digest" ->
           "the body is not compared with a digest, so remove it";
       case "idempotency-key", "x-idempotency-key" ->
-          "to apply a retry once, send Baton-Producer and Baton-Sequence with a single row";
+          "to apply a retry once, send Baton-Producer and Baton-Sequence";
       case "x-http-method-override", "x-http-method", "x-method-override" ->
           "send the request with that method";
       default -> null;

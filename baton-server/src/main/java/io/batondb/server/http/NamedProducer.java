@@ -1,11 +1,19 @@
 package io.batondb.server.http;
 
+import io.batondb.client.Futures;
 import io.batondb.client.Mutation;
+import io.batondb.client.WriteResult;
 import io.batondb.producer.NamedWrite;
+import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Receipt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +49,32 @@ record NamedProducer(String name, long sequence) {
             SEQUENCE_HEADER, sequence, 0, Long.MAX_VALUE - NamedWrite.SEQUENCE_OFFSET));
   }
 
-  CompletableFuture<Receipt> writeMutation(Router router, Mutation mutation) {
-    long deadlineNanos = router.computeDeadline(Gateway.REQUEST_TIMEOUT);
-    return new NamedWrite(router, name, sequence, mutation.write(), deadlineNanos)
-        .start(mutation.partition());
+  /**
+   * Writes one or more {@code mutations} under this sequence, and returns the outcome of each. It
+   * fails as a whole if the sequence cannot be reserved.
+   */
+  CompletableFuture<List<WriteResult>> writeMutations(Router router, List<Mutation> mutations) {
+    var rowsByPartition = new HashMap<Integer, List<PartitionWrite>>();
+    mutations.forEach(mutation ->
+        rowsByPartition
+            .computeIfAbsent(mutation.partition(), _ -> new ArrayList<>())
+            .add(mutation.write()));
+    var writes = new TreeMap<Integer, PartitionWrite>();
+    rowsByPartition.forEach(
+        (partition, rows) -> writes.put(partition, Mutation.combineWrites(rows)));
+    return new NamedWrite(
+            router, name, sequence, writes, router.computeDeadline(Gateway.REQUEST_TIMEOUT))
+        .start()
+        .thenCompose(firstReceipts -> {
+          var rowCounts = new HashMap<Integer, Integer>();
+          var receipts = new ArrayList<CompletableFuture<Receipt>>(mutations.size());
+          for (Mutation mutation : mutations) {
+            int index = rowCounts.merge(mutation.partition(), 1, Integer::sum) - 1;
+            receipts.add(
+                Objects.requireNonNull(firstReceipts.get(mutation.partition()))
+                    .thenApply(first -> Mutation.computeRowReceipt(first, index)));
+          }
+          return Futures.collectResults(receipts);
+        });
   }
 }

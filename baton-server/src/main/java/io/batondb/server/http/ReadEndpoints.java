@@ -1,6 +1,7 @@
 package io.batondb.server.http;
 
 import io.batondb.client.KeyRange;
+import io.batondb.client.MultiQuery;
 import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
 import io.batondb.client.TableHandle;
@@ -11,18 +12,27 @@ import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Column;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
-/** Reads one row, the rows of a partition key, or a whole table, a page at a time. */
+/** Reads one row, the rows of one or many partition keys, or a whole table, a page at a time. */
 final class ReadEndpoints {
   private static final List<String> SCAN_PARAMETERS = List.of("limit", "pageToken", "consistency");
   private static final List<String> QUERY_PARAMETERS =
       List.of("from", "to", "reverse", "limit", "pageToken", "consistency");
+
+  private static final List<String> MULTI_QUERY_PARAMETERS =
+      List.of("from", "to", "reverse", "limit", "consistency");
+
+  /** The memory of one key's read besides its keys and rows. */
+  private static final int READ_OVERHEAD_BYTES = 1 << 10;
 
   /** The JSON form of a page. */
   record PageBody(
@@ -48,6 +58,11 @@ final class ReadEndpoints {
         "/v1/tables/{table}/rows/{partitionKey}/{sortKey}...",
         List.of("consistency"),
         this::getRow);
+    routes.addRoute(
+        HttpMethod.POST,
+        "/v1/tables/{table}/queries",
+        new Routes.Inputs(MULTI_QUERY_PARAMETERS, List.of(), true),
+        this::queryKeys);
   }
 
   private CompletableFuture<Response> scanTable(Request request) {
@@ -68,6 +83,60 @@ final class ReadEndpoints {
                 .withPageBudget(request.reservation()::addBytes)
                 .query(table.table().name(), parseRange(table, request), options))
         .thenApply(page -> renderPage(request, page));
+  }
+
+  private CompletableFuture<Response> queryKeys(Request request) {
+    ReadOptions options = parseOptions(request.target());
+    return gateway
+        .parseBody(request, table -> parseBodyRanges(table, request), _ -> false)
+        .thenCompose(parsed ->
+            MultiQuery.readPages(
+                gateway.core(),
+                request.getTableName(),
+                parsed.body(),
+                options,
+                request.reservation()::addBytes))
+        .thenApply(pages ->
+            Response.encodeWithin(
+                request.reservation(), pages.stream().map(ReadEndpoints::createBody).toList()));
+  }
+
+  private static List<KeyRange> parseBodyRanges(TableHandle table, Request request) {
+    List<Object> keys =
+        JsonBodies.parseBody(
+            request, "an array of partition keys", parser -> readKeys(table, parser));
+    // Each read has its own copies of the key and of the bounds, which are in the head.
+    request.reserveDecodedBytes(
+        4L * request.body().length + keys.size() * (READ_OVERHEAD_BYTES + request.headBytes()));
+    return parseRanges(table, request.target(), keys);
+  }
+
+  private static List<Object> readKeys(TableHandle table, JsonParser parser) {
+    if (!parser.isExpectedStartArrayToken()) {
+      throw BatonException.invalid(
+          "expected an array of partition keys, found %s",
+          Diagnostics.describeValue(parser.getString()));
+    }
+    var rowJson = new RowJson(table.codec());
+    Column column = table.codec().getKeyColumns().getFirst();
+    var keys = new ArrayList<Object>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (keys.size() == MultiQuery.MAX_RANGE_COUNT) {
+        throw MultiQuery.createCountException();
+      }
+      Object key;
+      try {
+        key = rowJson.readCurrentValue(column, parser);
+      } catch (BatonException e) {
+        throw new BatonException(
+            e.getCode(), "the key at index=%d: %s".formatted(keys.size(), e.getMessage()));
+      }
+      if (key == null) {
+        throw BatonException.invalid("the key at index=%d is null", keys.size());
+      }
+      keys.add(key);
+    }
+    return keys;
   }
 
   private CompletableFuture<Response> getRow(Request request) {
@@ -105,14 +174,21 @@ final class ReadEndpoints {
   }
 
   private static KeyRange parseRange(TableHandle table, Request request) {
+    Object key =
+        ValueText.DEFAULT.parse(
+            table.codec().getKeyColumns().getFirst(), request.getItemSegments().getFirst());
+    return parseRanges(table, request.target(), List.of(key)).getFirst();
+  }
+
+  /** Returns a range for each of {@code keys}, with the bounds and the order of {@code target}. */
+  private static List<KeyRange> parseRanges(
+      TableHandle table, RequestTarget target, List<Object> keys) {
     List<Column> keyColumns = table.codec().getKeyColumns();
     List<Column> sortColumns = keyColumns.subList(1, keyColumns.size());
-    RequestTarget target = request.target();
-    return new KeyRange(
-        ValueText.DEFAULT.parse(keyColumns.getFirst(), request.getItemSegments().getFirst()),
-        parseBound("from", target, sortColumns),
-        parseBound("to", target, sortColumns),
-        target.parseFlag("reverse"));
+    List<Object> from = parseBound("from", target, sortColumns);
+    List<Object> to = parseBound("to", target, sortColumns);
+    boolean reverse = target.parseFlag("reverse");
+    return keys.stream().map(key -> new KeyRange(key, from, to, reverse)).toList();
   }
 
   private static List<Object> parseBound(
@@ -127,11 +203,13 @@ final class ReadEndpoints {
   }
 
   private static Response renderPage(Request request, Page page) {
-    return Response.encodeWithin(
-        request.reservation(),
-        new PageBody(
-            () -> page.rows().stream().map(RowJson::toJsonObject).iterator(),
-            page.nextPageToken(),
-            page.stalenessMillis()));
+    return Response.encodeWithin(request.reservation(), createBody(page));
+  }
+
+  private static PageBody createBody(Page page) {
+    return new PageBody(
+        () -> page.rows().stream().map(RowJson::toJsonObject).iterator(),
+        page.nextPageToken(),
+        page.stalenessMillis());
   }
 }

@@ -6,7 +6,6 @@ import io.batondb.client.WriteResult;
 import io.batondb.format.ValueText;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
-import io.batondb.protocol.Receipt;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,12 +66,7 @@ final class WriteEndpoints {
           if (!rows.isArray()) {
             return writeRow(rows.mutations().getFirst(), producer);
           }
-          if (producer != null) {
-            throw BatonException.invalid(
-                "Baton-Producer and Baton-Sequence need a single row object, but the body is an array");
-          }
-
-          return Futures.collectResults(gateway.core().writeMutations(rows.mutations()))
+          return writeMutations(rows.mutations(), producer)
               .thenApply(results -> renderResults(rows, requireTable(results)));
         });
   }
@@ -108,11 +102,15 @@ final class WriteEndpoints {
 
   private CompletableFuture<Response> writeRow(
       Mutation mutation, @Nullable NamedProducer producer) {
-    CompletableFuture<Receipt> receipt =
-        producer == null
-            ? gateway.core().writeMutations(List.of(mutation)).getFirst()
-            : producer.writeMutation(gateway.router(), mutation);
-    return receipt.thenApply(Response::ofJson);
+    return writeMutations(List.of(mutation), producer)
+        .thenApply(results -> Response.ofJson(results.getFirst().getReceiptOrThrow()));
+  }
+
+  private CompletableFuture<List<WriteResult>> writeMutations(
+      List<Mutation> mutations, @Nullable NamedProducer producer) {
+    return producer == null || mutations.isEmpty()
+        ? Futures.collectResults(gateway.core().writeMutations(mutations))
+        : producer.writeMutations(gateway.router(), mutations);
   }
 
   /** Rows with the same error share its encoding, so the result fits in their reservation. */

@@ -151,20 +151,6 @@ abstract class HttpErrorCases {
   }
 
   @Test
-  void arrayCannotHaveAProducer() {
-    verifyRefusal(
-        "POST",
-        "rows",
-        "[" + ROW + "]",
-        400,
-        "single row",
-        "Baton-Producer",
-        "a",
-        "Baton-Sequence",
-        "1");
-  }
-
-  @Test
   void limitsAreNamed() {
     verifyRefusal(
         "POST",

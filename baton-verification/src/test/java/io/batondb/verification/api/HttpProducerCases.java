@@ -2,6 +2,7 @@ package io.batondb.verification.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -90,5 +91,42 @@ abstract class HttpProducerCases {
     requireConflict(() -> putRow(7, "p7", "first"), "a sequence above 39");
     putRow(8, "p8", "first").requireSuccess();
     assertThat(pair.getActiveHttp().readColumn(rows, "note")).hasSize(40).containsOnly("first");
+  }
+
+  @Test
+  void arrayIsAppliedOnceInEveryPartitionOfBothClusters() throws Exception {
+    List<String> first =
+        IntStream.range(0, 60)
+            .mapToObj(index -> formatRow("p" + index % 40, "first" + index))
+            .toList();
+    JsonNode receipts = sendSequenced("POST", rows, first.toString(), 1).requireSuccess();
+    assertThat(receipts).hasSize(60).doesNotHaveDuplicates();
+    assertThat(pair.getActiveHttp().readColumn(rows + "/p7", "note")).containsExactly("first47");
+    List<String> later =
+        IntStream.range(0, 40).mapToObj(index -> formatRow("p" + index, "later")).toList();
+    pair.getActiveHttp().send("POST", rows, later.toString()).requireSuccess();
+
+    for (int round = 0; round < 2; round++) {
+      assertThat(sendSequenced("POST", rows, first.toString(), 1).requireSuccess())
+          .isEqualTo(receipts);
+      requireConflict(
+          () -> sendSequenced("POST", rows, first.subList(1, 60).toString(), 1), "other content");
+      pair.switchOver();
+    }
+
+    assertThat(pair.getActiveHttp().readColumn(rows, "note")).hasSize(40).containsOnly("later");
+  }
+
+  @Test
+  void retryOfAnArrayWithAnInvalidRowGetsTheSameResults() {
+    String body =
+        List.of(formatRow("a", "valid"), "{\"parcel\":7}", formatRow("b", "valid")).toString();
+    HttpEndpoint.Reply reply = sendSequenced("POST", rows, body, 0);
+    assertThat(reply.status()).isEqualTo(207);
+    assertThat(reply.json())
+        .extracting(result -> result.has("position"))
+        .containsExactly(true, false, true);
+    assertThat(sendSequenced("POST", rows, body, 0)).isEqualTo(reply);
+    assertThat(sendSequenced("POST", rows, "[]", 1).requireSuccess()).isEmpty();
   }
 }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -232,5 +233,60 @@ abstract class HttpRowCases {
               "HTTP/1.1 400",
               "malformed HTTP request");
     }
+  }
+
+  @Test
+  void manyKeysGetOnePageEachWhoseTokenContinuesItsKey() {
+    List<String> body =
+        IntStream.range(0, 90)
+            .mapToObj(index -> formatRow("p" + index / 3, index % 3, "n" + index))
+            .toList();
+    active.send("POST", rows, body.toString()).requireSuccess();
+    String queries = "/v1/tables/" + table + "/queries";
+
+    JsonNode pages =
+        active
+            .send(
+                "POST",
+                queries + "?reverse=true&from=1&limit=1",
+                "[\"p20\",\"absent\",\"p1\",\"p20\"]")
+            .requireSuccess();
+
+    assertThat(pages)
+        .extracting(page -> page.path("rows").findValuesAsString("note"))
+        .containsExactly(List.of("n62"), List.of(), List.of("n5"), List.of("n62"));
+    assertThat(pages.get(1).get("nextPageToken").isNull()).isTrue();
+    assertThat(
+            active.readColumn(
+                rows
+                    + "/p1?reverse=true&from=1&pageToken="
+                    + pages.get(2).get("nextPageToken").asString(),
+                "note"))
+        .containsExactly("n4");
+    assertThat(active.send("POST", queries, "[]").requireSuccess()).isEmpty();
+    HttpEndpoint standby = pair.getHttp(pair.getStandbyCluster() + "-1");
+    standby.send("POST", queries, "[\"p1\"]").requireError(503, "NOT_ACTIVE", "");
+    assertThat(standby.send("POST", queries + "?consistency=stale", "[\"p1\"]").requireSuccess())
+        .hasSize(1);
+  }
+
+  @Test
+  void invalidKeyOfManyIsNamedByItsIndex() {
+    String queries = "/v1/tables/" + table + "/queries";
+    for (String key : List.of("7", "null", "{}", "[\"a\"]")) {
+      active
+          .send("POST", queries, "[\"a\",%s]".formatted(key))
+          .requireError(400, "INVALID_REQUEST", "index=1");
+    }
+    active
+        .send("POST", queries, "{}")
+        .requireError(400, "INVALID_REQUEST", "an array of partition keys");
+    active.send("POST", queries, "[\"a\"").requireError(400, "INVALID_REQUEST", "invalid JSON");
+    active
+        .send("POST", queries + "?pageToken=a", "[]")
+        .requireError(400, "INVALID_REQUEST", "pageToken");
+    active
+        .send("POST", queries, Collections.nCopies(1001, "\"a\"").toString())
+        .requireError(413, "TOO_LARGE", "1000 keys");
   }
 }

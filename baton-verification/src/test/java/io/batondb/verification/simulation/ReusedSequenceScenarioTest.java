@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -58,8 +59,14 @@ final class ReusedSequenceScenarioTest {
     CompletableFuture<Receipt> startPut(int sequence, RowKey key, String value) {
       Mutation mutation = table.encodePut(Map.of("parcel", key.parcel(), "hop", 0, "value", value));
       long deadlineNanos = router.computeDeadline(Scenario.LONG_TIMEOUT);
-      return new NamedWrite(router, "scanner", sequence, mutation.write(), deadlineNanos)
-          .start(mutation.partition());
+      return new NamedWrite(
+              router,
+              "scanner",
+              sequence,
+              new TreeMap<>(Map.of(mutation.partition(), mutation.write())),
+              deadlineNanos)
+          .start()
+          .thenCompose(receipts -> receipts.get(mutation.partition()));
     }
 
     Receipt putFirstValue(int sequence) {
