@@ -62,8 +62,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: putRows
-      summary: Replaces one row, or each row of an array. An array is not atomic.
+      summary: Replaces one row, or each row of an array. An array is atomic only with atomic=true.
       parameters:
+        - name: atomic
+          in: query
+          description: Writes all rows or none, and returns one receipt. They need one partition key, and at most 1 MiB together.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/epoch"
         - $ref: "#/components/parameters/producer"
         - $ref: "#/components/parameters/sequence"

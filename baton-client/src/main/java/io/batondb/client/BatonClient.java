@@ -5,6 +5,7 @@ import io.batondb.producer.PathChoice;
 import io.batondb.producer.Router;
 import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.SlowWrite;
@@ -128,12 +129,26 @@ public final class BatonClient implements AutoCloseable {
    * itself.
    */
   public List<WriteResult> putAll(String table, List<? extends Map<String, ?>> rows) {
-    return dispatcher.call(preparePutAll(table, rows));
+    return dispatcher.call(prepareRows(rows, copies -> core.putAll(table, copies)));
   }
 
   public CompletableFuture<List<WriteResult>> putAllAsync(
       String table, List<? extends Map<String, ?>> rows) {
-    return dispatcher.submit(preparePutAll(table, rows));
+    return dispatcher.submit(prepareRows(rows, copies -> core.putAll(table, copies)));
+  }
+
+  /**
+   * Writes all of {@code rows} or none. They must have one partition key, and at most {@link
+   * Limits#MAX_ROW_BYTES} together. Returns the receipt of the first, which holds for all: a
+   * failover keeps or loses them together.
+   */
+  public Receipt putAtomically(String table, List<? extends Map<String, ?>> rows) {
+    return dispatcher.call(prepareRows(rows, copies -> core.putAtomically(table, copies)));
+  }
+
+  public CompletableFuture<Receipt> putAtomicallyAsync(
+      String table, List<? extends Map<String, ?>> rows) {
+    return dispatcher.submit(prepareRows(rows, copies -> core.putAtomically(table, copies)));
   }
 
   /** Returns the row with the key columns of {@code key}, by a strong read. */
@@ -175,6 +190,21 @@ public final class BatonClient implements AutoCloseable {
       String table, KeyRange range, ReadOptions options) {
     KeyRange copy = new RowCopier().copyRange(range);
     return streamRows(options, pageOptions -> query(table, copy, pageOptions));
+  }
+
+  /**
+   * Returns one page for each of up to {@link MultiQuery#MAX_RANGE_COUNT} {@code ranges}, in their
+   * order and in one round trip. The limit of {@code options} applies to each, and a page's token
+   * continues a {@link #query} of its range. The pages do not share a snapshot. If one read fails,
+   * the call fails.
+   */
+  public List<Page> queryMany(String table, List<KeyRange> ranges, ReadOptions options) {
+    return dispatcher.call(prepareQueries(table, ranges, options));
+  }
+
+  public CompletableFuture<List<Page>> queryManyAsync(
+      String table, List<KeyRange> ranges, ReadOptions options) {
+    return dispatcher.submit(prepareQueries(table, ranges, options));
   }
 
   /** Returns one page of the whole table, in the order of the partition key's hash. */
@@ -323,17 +353,27 @@ public final class BatonClient implements AutoCloseable {
     return new Operation<>(copier.getByteCount(), () -> body.apply(copy));
   }
 
-  private Operation<List<WriteResult>> preparePutAll(
-      String table, List<? extends Map<String, ?>> rows) {
+  private static <T> Operation<T> prepareRows(
+      List<? extends Map<String, ?>> rows,
+      Function<List<Map<String, ?>>, CompletableFuture<T>> body) {
     var copier = new RowCopier();
     List<Map<String, ?>> copies = rows.stream().<Map<String, ?>>map(copier::copyRow).toList();
-    return new Operation<>(copier.getByteCount(), () -> core.putAll(table, copies));
+    return new Operation<>(copier.getByteCount(), () -> body.apply(copies));
   }
 
   private Operation<Page> prepareQuery(String table, KeyRange range, ReadOptions options) {
     var copier = new RowCopier();
     KeyRange copy = copier.copyRange(range);
     return new Operation<>(copier.getByteCount(), () -> core.query(table, copy, options));
+  }
+
+  private Operation<List<Page>> prepareQueries(
+      String table, List<KeyRange> ranges, ReadOptions options) {
+    var copier = new RowCopier();
+    List<KeyRange> copies = ranges.stream().map(copier::copyRange).toList();
+    return new Operation<>(
+        copier.getByteCount(),
+        () -> MultiQuery.readPages(core, table, copies, options, byteCount -> {}));
   }
 
   private static Stream<Map<String, @Nullable Object>> streamRows(

@@ -116,6 +116,15 @@ public final class ClientCore {
         .thenCompose(results -> losses.rejectLostReceipts(results, deadlineNanos));
   }
 
+  public CompletableFuture<Receipt> putAtomically(
+      String table, List<? extends Map<String, ?>> rows) {
+    // The table's writer sees one item, with the columns of all rows.
+    var columns = new HashMap<String, Boolean>();
+    collectColumns(rows).forEach(column -> columns.put(column, true));
+    return writeRows(table, List.of(columns), (handle, unused) -> handle.encodeAtomicPut(rows))
+        .get(0);
+  }
+
   /** Writes mutations that the caller has encoded, and returns a future for each. */
   public List<CompletableFuture<Receipt>> writeMutations(List<Mutation> mutations) {
     List<CompletableFuture<Receipt>> results = createResults(mutations.size());

@@ -74,7 +74,7 @@ public final class MultiQuery {
     } catch (CompletionException e) {
       if (e.getCause() instanceof BatonException cause
           && cause.getCode() == ErrorCode.INVALID_REQUEST) {
-        throw BatonException.invalid("the key at index=%d: %s", index, cause.getMessage());
+        throw cause.withContext("the key at index=" + index);
       }
       throw e;
     }

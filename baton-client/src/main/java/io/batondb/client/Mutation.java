@@ -1,12 +1,17 @@
 package io.batondb.client;
 
 import io.batondb.producer.PartitionWrite;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import java.util.Arrays;
 import java.util.List;
 
-/** One valid, encoded put or delete. */
+/** One valid, encoded put or delete, or several from {@link #combineAtomically}. */
 public record Mutation(int partition, PartitionWrite write) {
   /** Returns this mutation with a {@link PartitionWrite#requiredEpoch}. */
   public Mutation withRequiredEpoch(long epoch) {
@@ -14,6 +19,44 @@ public record Mutation(int partition, PartitionWrite write) {
         partition,
         new PartitionWrite(
             write.tableId(), write.catalogVersion(), write.rows(), BatchAttributes.NONE, epoch));
+  }
+
+  /**
+   * Returns one mutation with the rows of {@code mutations}, which come from one {@link
+   * TableHandle}. It is sent in one batch, which is saved and read as a whole.
+   *
+   * @throws BatonException unless they have one partition key, and fit in the limit of a row
+   */
+  public static Mutation combineAtomically(List<Mutation> mutations) {
+    if (mutations.isEmpty()) {
+      throw BatonException.invalid("an atomic write needs at least one row");
+    }
+    Mutation first = mutations.get(0);
+    byte[] partitionKey = first.copyPartitionKey();
+    long byteCount = 0;
+    for (int index = 0; index < mutations.size(); index++) {
+      if (!Arrays.equals(mutations.get(index).copyPartitionKey(), partitionKey)) {
+        throw BatonException.invalid(
+            "the row at index=%d has another partition key than the first; an atomic write needs one for all rows",
+            index);
+      }
+      byteCount += mutations.get(index).write.rows().length();
+    }
+    if (mutations.size() > 1 && byteCount > Limits.MAX_ROW_BYTES) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the rows of the atomic write have %d bytes; the limit is %d"
+              .formatted(byteCount, Limits.MAX_ROW_BYTES));
+    }
+    return new Mutation(
+        first.partition, combineWrites(mutations.stream().map(Mutation::write).toList()));
+  }
+
+  private byte[] copyPartitionKey() {
+    RowBlock.Reader row = write.rows().createReader();
+    row.advance();
+    byte[] key = row.copyKey();
+    return Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0));
   }
 
   /** Returns {@code writes}, which differ only in their rows, as one batch. */

@@ -42,7 +42,7 @@ final class PartitionWriter {
     pipeline.setTracer(tracer);
   }
 
-  /** Queues a single-row {@code write} until {@link #flushQueue}. */
+  /** Queues {@code write}, which is never split, until {@link #flushQueue}. */
   void enqueueRow(
       PartitionWrite write,
       long startNanos,
@@ -110,9 +110,11 @@ final class PartitionWriter {
   }
 
   private void completeRows(List<QueuedRow> rows, Receipt first) {
-    for (int index = 0; index < rows.size(); index++) {
-      reportIfSlow(rows.get(index), null);
-      rows.get(index).result().complete(Mutation.computeRowReceipt(first, index));
+    int index = 0;
+    for (QueuedRow row : rows) {
+      reportIfSlow(row, null);
+      row.result().complete(Mutation.computeRowReceipt(first, index));
+      index += row.write().rows().rowCount();
     }
   }
 }

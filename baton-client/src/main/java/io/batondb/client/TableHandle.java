@@ -6,6 +6,8 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,19 @@ public record TableHandle(Table table, long catalogVersion, int partitionCount, 
   /** Like {@link #encodePut(Map)}, for {@code values} by column index. */
   public Mutation encodePut(@Nullable Object[] values) {
     return createMutation(codec.encodeKey(values), codec.encodeValue(values));
+  }
+
+  /** Encodes puts of {@code rows} as one atomic write, or throws a {@link BatonException}. */
+  Mutation encodeAtomicPut(List<? extends Map<String, ?>> rows) {
+    var mutations = new ArrayList<Mutation>(rows.size());
+    for (Map<String, ?> row : rows) {
+      try {
+        mutations.add(encodePut(row));
+      } catch (BatonException e) {
+        throw e.withContext("the row at index=" + mutations.size());
+      }
+    }
+    return Mutation.combineAtomically(mutations);
   }
 
   /**

@@ -34,4 +34,9 @@ public class BatonException extends RuntimeException {
   public String getMessage() {
     return Objects.requireNonNull(super.getMessage());
   }
+
+  /** Returns an exception with the same code whose message begins with {@code context}. */
+  public BatonException withContext(String context) {
+    return new BatonException(getCode(), context + ": " + getMessage());
+  }
 }

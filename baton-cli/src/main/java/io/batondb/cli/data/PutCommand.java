@@ -4,16 +4,20 @@ import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
+import io.batondb.protocol.schema.RowCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code baton put}. */
-@Command(name = "put", description = "Writes one row, replacing the row with its key.")
+@Command(
+    name = "put",
+    description = "Writes one row, or several atomically, replacing the row with its key.")
 public final class PutCommand implements Subcommand {
   @Parameters(index = "0", paramLabel = "TABLE")
   String table = "";
@@ -25,14 +29,26 @@ public final class PutCommand implements Subcommand {
       description = "The columns, or one JSON object. An absent column is null.")
   List<String> arguments = new ArrayList<>();
 
+  @Option(
+      names = "--atomic",
+      description =
+          "Takes one JSON object for each row of one partition key, and writes all or none.")
+  boolean atomic;
+
   @Mixin SessionOptions connection = new SessionOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() throws InterruptedException {
     try (PairSession session = connection.openSession()) {
-      Map<String, @Nullable Object> row =
-          RowArguments.parseRow(session.resolveTable(table).codec(), arguments);
+      RowCodec codec = session.resolveTable(table).codec();
+      if (atomic) {
+        List<Map<String, @Nullable Object>> rows =
+            arguments.stream().map(json -> RowArguments.parseJsonRow(codec, json)).toList();
+        return Receipts.printReceipt(
+            session.call(client -> client.putAtomically(table, rows)), output);
+      }
+      Map<String, @Nullable Object> row = RowArguments.parseRow(codec, arguments);
       return Receipts.printReceipt(session.call(client -> client.put(table, row)), output);
     }
   }

@@ -15,14 +15,22 @@ import org.jspecify.annotations.Nullable;
 final class RowArguments {
   private static final String KEY_ALTERNATIVE = "use the HTTP API for a key with that character";
 
+  private static final String ROW_ALTERNATIVE = "write that character as \\ufffd in a JSON object";
+
   private RowArguments() {}
+
+  static Map<String, @Nullable Object> parseJsonRow(RowCodec codec, String json) {
+    validateEncoding(List.of(json), ROW_ALTERNATIVE);
+    return new RowJson(codec).parseRow(json);
+  }
 
   /** Parses one JSON object, or {@code COLUMN=VALUE} assignments. */
   static Map<String, @Nullable Object> parseRow(RowCodec codec, List<String> arguments) {
-    validateEncoding(arguments, "write that character as \\ufffd in a JSON object");
+
     if (arguments.size() == 1 && arguments.getFirst().stripLeading().startsWith("{")) {
-      return new RowJson(codec).parseRow(arguments.getFirst());
+      return parseJsonRow(codec, arguments.getFirst());
     }
+    validateEncoding(arguments, ROW_ALTERNATIVE);
     Map<String, @Nullable Object> row = new LinkedHashMap<>();
     for (String argument : arguments) {
       String[] parts = argument.split("=", 2);

@@ -68,7 +68,7 @@ public interface RowStore {
   void setRetention(int keyspace, int tableId, Retention retention);
 
   /**
-   * Reads a page. It sees every earlier write, and may see later ones.
+   * Reads a page. It sees every earlier write, and may see later ones, but never a part of a batch.
    *
    * @param onDamaged runs instead of {@code onRead} if the table has lost rows
    */

@@ -52,6 +52,7 @@ record AccessPolicy(TransportSecurity security, boolean anonymousMonitoring) {
     if (resource.equals("tables") && segments.size() > 3) {
       return switch (segments.get(3)) {
         case "rows" -> readOnly ? Permission.READ : Permission.WRITE;
+        case "queries" -> Permission.READ;
         case "loads" -> Permission.LOAD;
         default -> Permission.ADMIN;
       };

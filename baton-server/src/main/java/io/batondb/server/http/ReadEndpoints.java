@@ -128,8 +128,7 @@ final class ReadEndpoints {
       try {
         key = rowJson.readCurrentValue(column, parser);
       } catch (BatonException e) {
-        throw new BatonException(
-            e.getCode(), "the key at index=%d: %s".formatted(keys.size(), e.getMessage()));
+        throw e.withContext("the key at index=" + keys.size());
       }
       if (key == null) {
         throw BatonException.invalid("the key at index=%d is null", keys.size());

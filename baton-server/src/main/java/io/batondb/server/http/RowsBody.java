@@ -52,6 +52,14 @@ record RowsBody(
                     false, List.of(readRow.apply(parser)), Collections.emptySortedMap()));
   }
 
+  /** Returns all rows as one mutation, or throws the error of the first invalid one. */
+  RowsBody combineAtomically() {
+    if (!errors.isEmpty()) {
+      throw errors.firstEntry().getValue().withContext("the row at index=" + errors.firstKey());
+    }
+    return new RowsBody(false, List.of(Mutation.combineAtomically(mutations)), errors);
+  }
+
   int getRowCount() {
     return mutations.size() + errors.size();
   }

@@ -38,7 +38,7 @@ final class WriteEndpoints {
     routes.addRoute(
         HttpMethod.POST,
         "/v1/tables/{table}/rows",
-        new Routes.Inputs(List.of(), HEADERS, true),
+        new Routes.Inputs(List.of("atomic"), HEADERS, true),
         this::putRows);
     routes.addRoute(
         HttpMethod.DELETE,
@@ -56,10 +56,14 @@ final class WriteEndpoints {
 
   private CompletableFuture<Response> writeBody(
       Request request, @Nullable NamedProducer producer, long requiredEpoch) {
+    boolean atomic = request.target().parseFlag("atomic");
     return gateway
         .parseBody(
             request,
-            table -> RowsBody.parse(request, table, requiredEpoch),
+            table -> {
+              RowsBody rows = RowsBody.parse(request, table, requiredEpoch);
+              return atomic ? rows.combineAtomically() : rows;
+            },
             rows -> !rows.errors().isEmpty())
         .thenCompose(parsed -> {
           RowsBody rows = parsed.body();

@@ -98,6 +98,7 @@ final class FlushPipeline {
     if (hasDeletes) {
       buffer.recordDelete(batch.tableId());
     }
+    arena.publishRows();
     long addedBytes = arena.getMemoryBytes() - previousBytes;
     getFlush(buffer.getFlushNumber()).memoryBytes += addedBytes;
     openBytes += addedBytes;

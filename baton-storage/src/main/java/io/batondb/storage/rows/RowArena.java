@@ -48,6 +48,9 @@ final class RowArena {
   /** It is set before {@code rowCount} publishes the removal. */
   private boolean hasRemovals;
 
+  /** Includes the rows that are not published yet. */
+  private int appendedCount;
+
   /** Keeps the compiler from eliminating the loads of {@link #prefetchRows}. Races are harmless. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchedSum;
@@ -59,7 +62,9 @@ final class RowArena {
     this.pool = pool;
   }
 
-  /** Appends the mutation at {@code reader}, which reads {@code source}. */
+  /**
+   * Appends the mutation at {@code reader}, which reads {@code source}. See {@link #publishRows}.
+   */
   void appendRow(
       int tableId, byte[] source, RowBlock.Reader reader, long version, long position, byte kind) {
     int keyLength = RowFormat.HASH_BYTES + reader.getKeyLength();
@@ -90,7 +95,7 @@ final class RowArena {
     if (kind == RowFormat.KIND_REMOVAL) {
       hasRemovals = true;
     }
-    publishRow(tableId, hash, address);
+    indexRow(tableId, hash, address);
   }
 
   /**
@@ -122,8 +127,8 @@ final class RowArena {
     return address;
   }
 
-  private void publishRow(int tableId, long hash, int address) {
-    int row = rowCount.getPlain();
+  private void indexRow(int tableId, long hash, int address) {
+    int row = appendedCount++;
     Index target = index;
     if (row == target.hashes.length) {
       target =
@@ -136,7 +141,11 @@ final class RowArena {
     target.hashes[row] = hash;
     target.addresses[row] = address;
     target.tableIds[row] = tableId;
-    rowCount.setRelease(row + 1);
+  }
+
+  /** Lets readers see all appended rows at once, so that none sees a part of a batch. */
+  void publishRows() {
+    rowCount.setRelease(appendedCount);
   }
 
   /** Recycles the chunks. The owner thread calls this once no other thread uses the arena. */

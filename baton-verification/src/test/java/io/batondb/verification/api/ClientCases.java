@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.BatonClient;
 import io.batondb.client.KeyRange;
+import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
 import io.batondb.client.WriteResult;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.OutcomeUnknownException;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
@@ -235,5 +237,36 @@ abstract class ClientCases {
         .putAll(table, IntStream.range(0, 50).mapToObj(index -> createRow("p" + index, 1)).toList())
         .forEach(WriteResult::getReceiptOrThrow);
     assertThat(client.get(table, createRow("a", 3))).isEmpty();
+  }
+
+  @Test
+  void readersOfManyKeysNeverSeeAPartOfAnAtomicWrite() {
+    int rowCount = 300;
+    List<KeyRange> ranges =
+        List.of(KeyRange.of("a"), KeyRange.of("absent"), KeyRange.of("a").withReverseOrder());
+    CompletableFuture<Receipt> lastWrite = CompletableFuture.completedFuture(null);
+    for (int round = 0; round < 200; round++) {
+      String note = "round" + round;
+      List<Map<String, Object>> rows =
+          LongStream.range(0, rowCount)
+              .mapToObj(step -> Map.<String, Object>of("parcel", "a", "step", step, "note", note))
+              .toList();
+      lastWrite = lastWrite.thenCompose(_ -> client.putAtomicallyAsync(table, rows));
+    }
+
+    for (boolean finished = false; !finished; ) {
+      finished = lastWrite.isDone();
+      List<Page> pages = client.queryMany(table, ranges, ReadOptions.STALE);
+      assertThat(pages.get(1).rows()).isEmpty();
+      for (Page page : pages) {
+        assertThat(page.rows().size()).isIn(0, rowCount);
+        assertThat(page.rows().stream().map(row -> row.get("note")).distinct()).hasSizeLessThan(2);
+      }
+    }
+
+    assertThat(client.isLost(lastWrite.join())).isFalse();
+    assertThat(client.queryMany(table, ranges, ReadOptions.STRONG).getLast().rows())
+        .hasSize(rowCount)
+        .allMatch(row -> row.get("note").equals("round199"));
   }
 }

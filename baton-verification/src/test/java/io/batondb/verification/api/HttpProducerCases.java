@@ -129,4 +129,25 @@ abstract class HttpProducerCases {
     assertThat(sendSequenced("POST", rows, body, 0)).isEqualTo(reply);
     assertThat(sendSequenced("POST", rows, "[]", 1).requireSuccess()).isEmpty();
   }
+
+  @Test
+  void atomicArrayIsWrittenWholeAndOnceOrNotAtAll() {
+    String atomicRows = rows + "?atomic=true";
+    String valid = formatRow("a", "first");
+    sendSequenced("POST", atomicRows, List.of(valid, formatRow("b", "first")).toString(), 0)
+        .requireError(400, "INVALID_REQUEST", "index=1 has another partition key");
+    sendSequenced("POST", atomicRows, List.of(valid, "{\"parcel\":\"a\"}").toString(), 0)
+        .requireError(400, "INVALID_REQUEST", "index=1");
+    sendSequenced("POST", atomicRows, "[]", 0)
+        .requireError(400, "INVALID_REQUEST", "at least one row");
+    assertThat(pair.getActiveHttp().readColumn(rows, "note")).isEmpty();
+
+    String body = List.of(valid, valid.replace("\"step\":1", "\"step\":2")).toString();
+    JsonNode receipt = sendSequenced("POST", atomicRows, body, 0).requireSuccess();
+    pair.getActiveHttp().send("POST", rows, formatRow("a", "later")).requireSuccess();
+
+    assertThat(receipt.has("position")).isTrue();
+    assertThat(sendSequenced("POST", atomicRows, body, 0).requireSuccess()).isEqualTo(receipt);
+    assertThat(pair.getActiveHttp().readColumn(rows, "note")).containsExactly("later", "first");
+  }
 }

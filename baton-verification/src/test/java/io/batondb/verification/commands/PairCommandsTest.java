@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -250,6 +251,15 @@ final class PairCommandsTest {
     assertThat(commands.runForJson("export bulk").size()).isEqualTo(rows.size());
     assertThat(commands.expectSuccess("query bulk 0").out().lines().toList())
         .isEqualTo(rows.subList(0, 11_000));
+    assertThat(commands.expectSuccess("query bulk 11001 0 5 11000").out().lines().toList())
+        .isEqualTo(
+            Stream.of(rows.subList(11_001, 11_002), rows.subList(0, 11_001))
+                .flatMap(List::stream)
+                .toList());
+    // The first pages of these keys do not fit in one result.
+    assertThat(commands.expectSuccess("query bulk --limit 10000" + " 0".repeat(40)).out().lines())
+        .hasSize(400_000);
+
     assertThat(commands.runForJson("verify --table bulk").get("rowCount").asInt())
         .isEqualTo(rows.size());
   }
@@ -416,5 +426,16 @@ final class PairCommandsTest {
                 result.get("active").asString()))
         .as("%s", result)
         .isEqualTo(List.of(expectedOutcome, expectedEpoch, expectedActive));
+  }
+
+  @Test
+  void atomicPutWritesEveryRow() {
+    commands.expectSuccess(
+        "table create steps --columns id:bigint,step:bigint --partition-key id --sort-key step");
+    commands.expectSuccess("put steps --atomic {\"id\":5,\"step\":1} {\"id\":5,\"step\":2}");
+    assertThat(
+            commands.runForJson("query steps 5 6 5 --reverse --limit 1").findValuesAsString("step"))
+        .containsExactly("2", "2");
+    commands.expectSuccess("table drop steps --confirm steps");
   }
 }

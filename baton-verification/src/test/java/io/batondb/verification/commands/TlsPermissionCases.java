@@ -160,6 +160,7 @@ abstract class TlsPermissionCases {
             "GET /metrics", Permission.MONITOR,
             "GET /v1/tables/missing/rows/a", Permission.READ,
             "GET /v1/tables/missing/%72ows", Permission.READ,
+            "POST /v1/tables/missing/queries", Permission.READ,
             "POST /v1/tables/missing/rows", Permission.WRITE,
             "DELETE /v1/tables/missing/rows/a", Permission.WRITE,
             "PUT /v1/tables/missing/loads/a/chunks/1", Permission.LOAD,

@@ -30,7 +30,7 @@ class RollingUpgradeProcessTest {
       Path.of("..", "baton-protocol/src/main/java/io/batondb/protocol/Feature.java");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
   private static final int OLD_LEVEL = Release.CURRENT.maxLevel();
-  private static final Duration TIMEOUT = Duration.ofMinutes(20);
+  private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
   @Test
   void bothProceduresAndTheWayBackFailNoWrite(@TempDir Path directory) throws Exception {
@@ -46,7 +46,7 @@ class RollingUpgradeProcessTest {
                       directory.resolve("new"),
                       compileNextLevel(directory) + File.pathSeparator + CLASS_PATH),
                   "--max-wait-millis=0",
-                  "--run-seconds=30",
+                  "--run-seconds=60",
                   "--step-seconds=5",
                   "--local-option=--partitions=8",
                   "--local-option=--base-port=" + ports.getBasePort()));
