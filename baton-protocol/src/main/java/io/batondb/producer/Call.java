@@ -27,7 +27,7 @@ final class Call<T extends Message> extends HedgedRequest
   /**
    * What to send where, and how to deliver the result.
    *
-   * @param retryEndNanos a later failure is delivered even if it is retryable
+   * @param retryEndNanos from then on, the call fails as soon as it has no attempt in flight
    */
   record Specification<T>(
       Destination destination,
@@ -202,7 +202,7 @@ final class Call<T extends Message> extends HedgedRequest
     return message instanceof TimedRequest timed
         ? timed.withTimeoutMillis(
             TimedRequest.computeTimeoutMillis(
-                getDeadlineNanos(), router.getScheduler().getNanoTime()))
+                specification.deadlineNanos(), router.getScheduler().getNanoTime()))
         : message;
   }
 
@@ -325,12 +325,16 @@ final class Call<T extends Message> extends HedgedRequest
 
   @Override
   public long getDeadlineNanos() {
-    return specification.deadlineNanos();
+    return specification.retryEndNanos() < specification.deadlineNanos()
+            && router.getScheduler().getNanoTime() < specification.retryEndNanos()
+        ? specification.retryEndNanos()
+        : specification.deadlineNanos();
   }
 
   @Override
   public void expire(long nowNanos) {
-    if (nowNanos >= getDeadlineNanos()) {
+    if (nowNanos >= specification.deadlineNanos()
+        || (!inFlight && nowNanos >= specification.retryEndNanos())) {
       BatonException cause = router.createTimeoutException(lastFailure);
       failCall(
           indeterminateCount > 0 && isMutation(request)

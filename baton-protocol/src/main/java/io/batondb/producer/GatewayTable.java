@@ -1,13 +1,17 @@
 package io.batondb.producer;
 
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +42,8 @@ final class GatewayTable {
 
   private static final long NEAR_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
 
+  private static final long FALLBACK_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** From best to worst. */
   private enum Health {
     HEALTHY,
@@ -48,10 +54,14 @@ final class GatewayTable {
     DISCONNECTED
   }
 
+  /** The gateway for a partition whose last request has failed, and when the client forgets it. */
+  private record Fallback(GatewayLink link, long endNanos) {}
+
   private final Scheduler scheduler;
   private final Transport transport;
   private final ServerConnection.Host host;
   private final Map<String, ClusterGateways> clusters = new TreeMap<>();
+  private final Map<Integer, Fallback> fallbacks = new HashMap<>();
   private final long startEndNanos;
   private RoleRecord roles;
 
@@ -178,6 +188,7 @@ final class GatewayTable {
   /** Must be called every {@link ServerConnection#TICK_INTERVAL}. */
   void maintainLinks() {
     clusters.values().forEach(cluster -> cluster.maintainLinks(current));
+    fallbacks.values().removeIf(fallback -> fallback.endNanos() < scheduler.getNanoTime());
 
     GatewayLink best = findBestLink();
     if (best != null && !best.equals(current) && !best.isProbing()) {
@@ -245,7 +256,8 @@ final class GatewayTable {
    *
    * @param avoided connections to use only if no other one would do
    */
-  @Nullable Route findRoute(Destination destination, Collection<ServerConnection> avoided) {
+  @Nullable Route findRoute(
+      Destination destination, int partition, Collection<ServerConnection> avoided) {
     String readCluster = null;
     if (destination instanceof Destination.Replica replica) {
       readCluster = replica.cluster();
@@ -254,7 +266,8 @@ final class GatewayTable {
       throw new IllegalArgumentException(
           "a gateway does not forward to destination=" + destination);
     }
-    GatewayLink link = current;
+    GatewayLink link =
+        destination.equals(Destination.OWNER_LEADER) ? findLeaderLink(partition) : current;
     if (link != null
         && avoided.contains(link.connection)
         && !destination.equals(Destination.OWNER_LEADER)) {
@@ -268,5 +281,43 @@ final class GatewayTable {
     return link == null
         ? null
         : Route.throughGateway(link.connection, roles, moveCount, readCluster);
+  }
+
+  private @Nullable GatewayLink findLeaderLink(int partition) {
+    Fallback fallback = fallbacks.isEmpty() ? null : fallbacks.get(partition);
+    return fallback != null && fallback.link().connection.isResponsive()
+        ? fallback.link()
+        : current;
+  }
+
+  /**
+   * Lets a partition's retries take each gateway in turn until one succeeds. A gateway that looks
+   * healthy may be cut off from that partition's replicas, or have missed a recovery.
+   *
+   * @return whether the partition's route has changed
+   */
+  boolean recordResponse(int partition, ServerConnection source, Message response) {
+    if (!(response instanceof Failure failure)) {
+      return !fallbacks.isEmpty() && fallbacks.remove(partition) != null;
+    }
+    GatewayLink link = findLeaderLink(partition);
+    if (link == null
+        || !link.connection.equals(source)
+        || !failure.code().isRetryable()
+        || failure.code() == ErrorCode.OVERLOADED
+        || failure.code() == ErrorCode.SEQUENCE_GAP) {
+      return false;
+    }
+    List<GatewayLink> links =
+        streamRankedLinks().filter(other -> other.connection.isResponsive()).toList();
+    if (links.isEmpty()) {
+      return false;
+    }
+    fallbacks.put(
+        partition,
+        new Fallback(
+            links.get((links.indexOf(link) + 1) % links.size()),
+            scheduler.getNanoTime() + FALLBACK_NANOS));
+    return true;
   }
 }

@@ -5,7 +5,10 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Scheduler;
@@ -143,7 +146,7 @@ final class PairConnections {
       return null;
     }
     return gateways != null
-        ? gateways.findRoute(destination, avoided)
+        ? gateways.findRoute(destination, partition, avoided)
         : routingTable.findRoute(view, destination, partition, avoided);
   }
 
@@ -153,6 +156,16 @@ final class PairConnections {
         request instanceof RelayRequest.Relayable data ? data.countPayloadBytes() : 0);
     if (gateways != null) {
       gateways.startProbes();
+    }
+  }
+
+  /** Must precede the handling of each response that has come through a gateway. */
+  void recordGatewayResponse(Message request, ServerConnection source, Message response) {
+    if (gateways != null
+        && request instanceof PartitionRequest addressed
+        && !(request instanceof ReadRequest read && read.consistency() == Consistency.STALE)
+        && gateways.recordResponse(addressed.partition(), source, response)) {
+      routeVersion++;
     }
   }
 

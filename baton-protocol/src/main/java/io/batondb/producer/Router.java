@@ -354,9 +354,10 @@ public final class Router {
                 ? new RelayRequest(false, false, (RelayRequest.Relayable) request)
                 : route.addressToGateway(request),
             response -> {
-              if (response instanceof Failure failure
-                  && failure.code() == ErrorCode.NOT_LEADER
-                  && !route.gateway()) {
+              if (route.gateway()) {
+                connections.recordGatewayResponse(request, route.connection(), response);
+              } else if (response instanceof Failure failure
+                  && failure.code() == ErrorCode.NOT_LEADER) {
                 connections.invalidateRoutes();
                 if (!isRelayable(request)) {
                   connections.routingTable.expediteReconnect((int) failure.detail());

@@ -12,6 +12,7 @@ import io.batondb.producer.WriteForwarder;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.AdminRequest;
@@ -309,7 +310,11 @@ public final class Gateway implements ConnectionListener {
       subscriptions.sendDeferredRoles(session);
       session.sendStatusIfOutdated(available);
       return new Envelope(
-          requestId, subscriptions.getCatalogFeed().prepareResponse(session, body, response));
+          requestId,
+          subscriptions
+              .getCatalogFeed()
+              .prepareResponse(
+                  session, body, Node.limitToPeer(Release.CURRENT, session, response)));
     }
 
     @Override

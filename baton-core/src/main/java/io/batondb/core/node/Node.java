@@ -301,7 +301,10 @@ public final class Node implements ConnectionListener {
               send.accept(
                   subscriptions
                       .getCatalogFeed()
-                      .prepareResponse(connection, body, limitToPeer(connection, response)));
+                      .prepareResponse(
+                          connection,
+                          body,
+                          limitToPeer(metadata.getRelease(), connection, response)));
               // After a success, so that the client does not send the request again.
               subscriptions.sendRouteChanges(connection);
             },
@@ -312,19 +315,15 @@ public final class Node implements ConnectionListener {
   }
 
   /** Returns {@code response}, or a failure if the caller's release cannot decode it. */
-  private Message limitToPeer(Connection connection, Message response) {
+  static Message limitToPeer(Release own, Connection connection, Message response) {
     Feature feature = response.getFeature();
     Release peer = connection.getPeerRelease();
-    return feature.isActiveAt(metadata.getRelease().negotiateLevel(peer))
+    return feature.isActiveAt(own.negotiateLevel(peer))
         ? response
         : new Failure(
             ErrorCode.CONFLICT,
             "the response needs featureLevel=%d for %s, but the caller has %s; upgrade it to the server's %s"
-                .formatted(
-                    feature.level(),
-                    feature.name(),
-                    peer.describe(),
-                    metadata.getRelease().describe()));
+                .formatted(feature.level(), feature.name(), peer.describe(), own.describe()));
   }
 
   private void handleRequest(Message request, Responder responder) {

@@ -184,6 +184,30 @@ class GatewayScenarioTest {
   }
 
   @SeededTest
+  void partitionThatTheGatewayCannotReachIsServedByAnother(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(7));
+    var client = new TimedClient(simulation, WEST);
+    client.measureMaxWait(Duration.ofSeconds(3));
+    List<Machine> replicas =
+        simulation.getPair().getReplicas(EAST, 0).stream()
+            .map(SimulatedServer::getMachine)
+            .toList();
+    Predicate<Machine> isStandby =
+        machine ->
+            machine.getSite().equals(WEST) && simulation.getPair().findServer(machine) != null;
+    simulation
+        .getNetwork()
+        .block(PathFilter.between(isStandby, replicas::contains).restrictToLane(Lane.CLIENT));
+
+    // The gateway's connections time out after 9 s, and two gateways then hold each write for 1 s.
+    client.measureMaxWait(Duration.ofSeconds(1));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(client.measureMaxWait(Duration.ofSeconds(1))).isLessThan(Duration.ofSeconds(6));
+  }
+
+  @SeededTest
   void gatewayBypassesItsBlockedConnectionToALeader(long seed) {
     var client = new TimedClient(startSimulation(seed), EAST);
     client.measureMaxWait(Duration.ofSeconds(6));
