@@ -41,6 +41,27 @@ Each check was changed only as far as the cause requires.
 | 6403638, the same | A paused witness objected to an old disk after that had caught up, and the injector had then restored a second one. The product rightly waits for `recover`. | The simulated operator runs it. | none |
 | 6200588, `79a8964` | A workload took a load's version from a client clock that was 25 minutes ahead. The product rightly holds that load while the time is unconfirmed. | The version is at most 30 s ahead. | `ClockStartScenarioTest#versionAheadOfAnUnconfirmedTime*` has the product's side |
 
+## Sweeps
+
+Every sweep used seeds that no earlier one had. A count with a tilde is that of a sweep that was stopped. The machine was shared and saturated.
+
+| commit | with all accidents | failed | without | failed |
+| --- | --- | --- | --- | --- |
+| `39e52b9` | 9,000 | 7 | ~4,500 | 1 |
+| `79a8964` | ~3,500 | 3 | | |
+| near `0d41dfe` | ~2,300 | 1 | | |
+| near `cec78d5` | 5,000 | 8, four of them in the new `GatewayCheck` | ~3,000 | 1 |
+| `a91b484` | 5,000 | 2 | | |
+| `05c9653` | ~1,750 | 0 | ~2,400 | 0 |
+
+The goal of 20,000 passing seeds on one commit was not reached: the machine ran 2 to 10 seeds per second, and the protocol kept changing. The rate with accidents was 2 in 5,000 at the last complete sweep, and
+nearly every failure had a cause of its own, so more seeds will find more.
+
+Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 6400451. They were not replayed.
+
+**Not diagnosed:** In seed 6452595, without accidents and near `cec78d5`, both clusters lost power 2.3 s after an unstable role store had healed. One intact server then counted its log as suspect, and two partitions waited for the third voter. The guess is
+that it still had the mark of a stale record, in which case `IntactMajorityCheck` cuts the power too early.
+
 ## The simulator's speed
 
 A seed with accidents takes 1.5 s of CPU time once the JVM is warm (6,000 seeds, ParallelGC, on a shared and saturated machine). The guess was that a few hot spots would give a factor of two. The profile is flat instead: no method has
