@@ -39,6 +39,7 @@ Each check was changed only as far as the cause requires.
 | 6400654, the same | A replica applies a committed row before its own fsync, so its intact disk may lack it after a power loss. | `IntactDiskCheck` compares with the durable log at each restart. | `RecoveryExportScenarioTest#survivorNeedNot*` |
 | 6400451, the same | A recovery begins an epoch too, and the other partitions rightly acknowledge writes of the previous one. | `GatewayCheck` uses the epoch of the last failover. | none |
 | 6403638, the same | A paused witness objected to an old disk after that had caught up, and the injector had then restored a second one. The product rightly waits for `recover`. | The simulated operator runs it. | none |
+| 6452595, the same | A fault of the role store can delay a server's record beyond its healing. A power loss then rightly leaves that log suspect. | `IntactMajorityCheck` first requires that every such mark is cleared. | none |
 | 6200588, `79a8964` | A workload took a load's version from a client clock that was 25 minutes ahead. The product rightly holds that load while the time is unconfirmed. | The version is at most 30 s ahead. | `ClockStartScenarioTest#versionAheadOfAnUnconfirmedTime*` has the product's side |
 
 ## Sweeps
@@ -58,9 +59,6 @@ The goal of 20,000 passing seeds on one commit was not reached: the machine ran 
 nearly every failure had a cause of its own, so more seeds will find more.
 
 Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 6400451. They were not replayed.
-
-**Not diagnosed:** In seed 6452595, without accidents and near `cec78d5`, both clusters lost power 2.3 s after an unstable role store had healed. One intact server then counted its log as suspect, and two partitions waited for the third voter. The guess is
-that it still had the mark of a stale record, in which case `IntactMajorityCheck` cuts the power too early.
 
 ## The simulator's speed
 

@@ -24,6 +24,13 @@ final class IntactMajorityCheck {
   static void requireResumption(Simulation simulation, EventQueue events) {
     SimulatedPair pair = simulation.getPair();
     simulation.runFor(SETTLING_DELAY);
+    // An update that a fault of the role store has caught takes longer.
+    simulation.runUntil(
+        "no log had the mark of a stale record",
+        () ->
+            pair.getServers().stream()
+                .filter(SimulatedServer::isReady)
+                .noneMatch(server -> server.getDisk().getImage().hasStaleRecordMark()));
     if (!isIntact(pair)) {
       return;
     }

@@ -42,6 +42,10 @@ public final class DiskImage {
     return copy;
   }
 
+  public boolean hasStaleRecordMark() {
+    return getState(ServerLog.STALE_RECORD_GROUP_ID).length > 0;
+  }
+
   public GroupLog getLog(int groupId) {
     return logs.computeIfAbsent(groupId, _ -> new GroupLog());
   }
