@@ -22,4 +22,4 @@ have seen half of a batch. It now publishes once for each batch. `ClientCases` r
 
 An atomic write has the limit of one row, 1 MiB, so that no queue, relay or gateway meets a larger request than before.
 
-**Not covered.** Links and loss replays copy single rows. The random simulations and the history checker have no atomic write yet.
+**Not covered.** Links and loss replays copy single rows. The random simulations and the history checker have no atomic write; one scenario covers a failover.
