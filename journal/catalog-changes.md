@@ -1,28 +1,33 @@
-# Sending catalog changes
+# Bursts of catalog changes, their history, and undrop
 
 ## Problem
 
-Every server sent the whole catalog to every client. With 100 tables of 50 columns, 4,000 clients and three servers, one
-added column sent 2.4 GB and stalled writes for 2.9 s.
+With 70 ms between the sites, half of 60 concurrent table creations failed. On two cores, 120 of them beside 400 tables stalled row writes for 7 s.
+Each request was a compare-and-set of its own on the same two documents. One won each round trip, and every loser decoded and encoded the whole catalog again,
+up to eight times, on the owner thread.
 
 ## Options
 
-- A notice, after which each client fetches the catalog once, as for the topology. That is still 4,000 times 210 KB. Not built.
-- No push, and a fetch when a request fails. A read does not fail: it would omit the new column. Not built.
-- A delta from one server of each cluster, and a notice from the others, to 256 clients per tick. Built.
+| option | result |
+| --- | --- |
+| More attempts, with jitter | Not built. It stays at one change per round trip, and multiplies the work on the owner thread. |
+| Forward all changes to one server | Not built. It needs a second retry protocol, and one more server that must be reachable. |
+| Each server commits its waiting changes in one transaction | Chosen. A burst takes about one round for each server that it reaches. |
 
-The old push gave an order that pacing alone would lose: the catalog reached a client before any row with the new column.
-`CatalogFeed` therefore sends the delta ahead of any response to a request with an older catalog version. That costs one
-comparison per response.
+Measured once, with six servers and the role store on two cores of a saturated machine, without delay between the sites: all 120 creations took 4.5 s,
+and the longest row write 1.0 s. The 7 s are from the report of the bug, and were not measured again.
+In the simulator, with 70 ms, 60 creations, 60 new columns of one table and 60 drops each end within 10 s through six servers.
+Extrapolated, a burst through 80 servers takes over 10 s, which is the deadline of a request over HTTP. Forwarding would fix that.
 
-## Result
+My first version still timed out on 60 new columns of one table. Each commit invalidated the other servers' attempts, as a guard against late ones.
+A late attempt to add a column undoes nothing, so it now skips that check.
 
-4,000 subscriptions on each of three servers, and 200 writes/s, on a machine with 32 cores that was busy with other work:
+## History
 
-| load average | sent per change | longest write in 5 s without a change | in the 15 s after each of two changes |
-| --- | --- | --- | --- |
-| about 30 | 2 MiB | 9 ms | 24 and 16 ms |
-| about 80 | 2 MiB | 23 ms | 42 and 28 ms |
+The latest actions are one document, which the change's own transaction appends to. A document for each action would need a pruner and a read for each entry.
+Last resorts append theirs afterwards, because they must not wait for the role store.
 
-Each of these subscriptions asks for the delta, where a real client asks one server of each cluster. The delta and the pacing
-were not measured apart. A new client still gets the whole catalog from each of its seeds.
+## Undrop
+
+I first meant to hide the table as a drop does, and only delay the removal of its rows. But snapshots, rewinds and exports skip dropped tables, so an undrop
+after a rejoin would have returned other rows in each cluster. A dropped table therefore stays an ordinary one for every replica, and only reads and writes are refused.

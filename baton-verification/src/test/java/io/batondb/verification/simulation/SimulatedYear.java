@@ -171,8 +171,12 @@ final class SimulatedYear {
     Scenario.readEveryKey(simulation);
     for (Table table : simulation.awaitResult(client.listTables())) {
       if (!table.name().equals(RowKey.TABLE)) {
-        simulation.awaitResult(client.dropTable(table.name()));
+        simulation.awaitResult(client.dropTable(table.name(), Duration.ZERO));
       }
+    }
+    simulation.runFor(Duration.ofSeconds(2));
+    for (Table table : simulation.awaitResult(client.listDroppedTables())) {
+      simulation.awaitResult(client.purgeTable(table.name()));
     }
     putKeys(simulation.getWorkloads().addInboundClient(LONG_TIMEOUT));
     simulation.finishAndVerify();

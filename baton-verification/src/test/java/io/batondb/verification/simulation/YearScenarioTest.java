@@ -23,6 +23,7 @@ class YearScenarioTest {
           "LoadStates.records",
           "LoadStates.endedLoads",
           "PartitionState.roleHistory",
+          "role store: actions",
           "role store: history",
           "role store: loads",
           "role store: retired-loads");
