@@ -20,12 +20,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If there is a reason to doubt the log, no timeout ends the wait. A member whose log looks
  * intact waits only as a precaution against an undetected image of its disk, and continues with any
- * quorum after {@link #PRECAUTION_TIMEOUTS} election timeouts.
+ * quorum after the longest election timeout.
  */
 final class Uncertainty {
   private static final int REPORT_VALIDITY_TIMEOUTS = 3;
-
-  private static final int PRECAUTION_TIMEOUTS = 2;
 
   /** More terms than a silent voter can have used within the seconds that an image may lack. */
   private static final int SKIPPED_TERM_COUNT = 100;
@@ -148,7 +146,7 @@ final class Uncertainty {
 
   private boolean isPrecautionOver(Map<Long, TimedReport> reports) {
     return isPrecaution()
-        && context.getNanos() - startNanos > PRECAUTION_TIMEOUTS * context.maxElectionNanos
+        && context.getNanos() - startNanos > context.maxElectionNanos
         && hasQuorum(reports);
   }
 

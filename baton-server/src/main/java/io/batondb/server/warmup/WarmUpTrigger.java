@@ -21,6 +21,9 @@ public final class WarmUpTrigger {
   private static final long MIN_LOG_BYTES = 48 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
+  /** After a power loss, writes wait for this server's elections and replay, which need its CPU. */
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(10);
+
   /** Enough for the optimizing compiler. */
   private static final int STANDBY_WRITE_COUNT = 60_000;
 
@@ -50,6 +53,9 @@ public final class WarmUpTrigger {
             return;
           }
           try {
+            if (log.getSizeBytes() >= MIN_LOG_BYTES) {
+              Thread.sleep(RESTART_DELAY);
+            }
             while (log.getSizeBytes() < MIN_LOG_BYTES) {
               Thread.sleep(POLL_INTERVAL);
             }

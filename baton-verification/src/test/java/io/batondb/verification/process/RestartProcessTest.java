@@ -22,13 +22,14 @@ class RestartProcessTest extends ProcessTestBase {
       deployment.waitUntilHealthy();
     }
 
-    // Only east-1 and east-2 have the next writes, and both are then killed.
+    // Only east-1 and east-2 have the next writes, and both are then killed. East-2 has them
+    // intact.
     faults.kill("east-3");
     workloads.waitForProgress();
     faults.kill("east-1", "east-2");
     faults.start("east-2", "east-3");
-    waitUntilAwaited("east-1");
-    requireNoAnswers(1, "east-2", "east-3");
+    workloads.waitForProgress();
+    assertThat(deployment.getSession().getStatus().epoch()).isEqualTo(1);
     faults.start("east-1");
     workloads.waitForProgress();
     switchOver(WEST);

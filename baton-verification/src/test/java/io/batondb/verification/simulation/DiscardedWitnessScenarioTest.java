@@ -89,6 +89,7 @@ class DiscardedWitnessScenarioTest {
     Scenario.writeToEveryPartition(simulation);
     pair.getServers().forEach(SimulatedServer::cutPower);
     pair.getServers(EAST).forEach(SimulatedServer::start);
+    Scenario.writeToEveryPartition(simulation);
     Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
     var rejoin = simulation.getOperator().startRejoin(true);
 

@@ -127,7 +127,10 @@ public final class DiskRegistration implements IdentityStore {
    */
   public void updateStaleMark(boolean hasLease) {
     long ageMillis = environment.waitClock().getMillis() - committedAtMillis;
-    boolean stale = hasLease && ageMillis > STALE_RECORD_MILLIS;
+    setStaleMark(hasLease && ageMillis > STALE_RECORD_MILLIS);
+  }
+
+  private void setStaleMark(boolean stale) {
     if (stale != markedStale) {
       markedStale = stale;
       environment.logStore().writeFlag(ServerLog.STALE_RECORD_GROUP_ID, stale);
@@ -188,6 +191,7 @@ public final class DiskRegistration implements IdentityStore {
               if (outcome == RoleStore.Outcome.COMMITTED) {
                 version++;
                 committedAtMillis = environment.waitClock().getMillis();
+                setStaleMark(false);
                 exclusions.recordCommit(recorded);
                 updateDue = false;
                 onCommitted.run();

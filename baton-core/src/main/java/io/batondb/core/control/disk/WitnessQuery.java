@@ -9,6 +9,7 @@ import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,10 +28,14 @@ final class WitnessQuery implements ConnectionListener {
   /** The wait for a server that no responder hears from either. */
   private static final Duration UNRESPONSIVE_SERVER_TIMEOUT = Duration.ofMillis(500);
 
+  /** The wait for a first witness, once this process has completed a handshake with itself. */
+  private static final Duration FIRST_WITNESS_TIMEOUT = Duration.ofSeconds(1);
+
   /** The wait for any other server, which allows for the TLS handshakes of a cold process. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerInfo self;
+  private final Scheduler scheduler;
   private final Set<Connection> localConnections = new HashSet<>();
   private final Map<Connection, Integer> pendingServerIds = new LinkedHashMap<>();
   private final List<DiskObservation> observations = new ArrayList<>();
@@ -48,6 +53,7 @@ final class WitnessQuery implements ConnectionListener {
   WitnessQuery(
       List<ServerInfo> servers, PeerMessage.DiskQuery query, ControlEnvironment environment) {
     self = query.server();
+    scheduler = environment.scheduler();
     for (ServerInfo server : servers) {
       Connection connection = environment.transport().connect(server.address(), Lane.CONTROL, this);
       pendingServerIds.put(connection, server.id());
@@ -108,6 +114,9 @@ final class WitnessQuery implements ConnectionListener {
       observations.addAll(reply.observations());
       recordUnresponsiveServers(reply, hadWitness);
     }
+    if (Objects.equals(pendingServerIds.get(connection), self.id())) {
+      scheduler.schedule(FIRST_WITNESS_TIMEOUT, this::finishWithoutWitness);
+    }
     connection.close();
   }
 
@@ -125,6 +134,13 @@ final class WitnessQuery implements ConnectionListener {
   public void onClose(Connection connection) {
     pendingServerIds.remove(connection);
     finishIfComplete();
+  }
+
+  /** After a power loss of all servers, nobody can say which ones are down. */
+  private void finishWithoutWitness() {
+    if (observations.isEmpty()) {
+      finish();
+    }
   }
 
   private void skipUnresponsiveServers() {
