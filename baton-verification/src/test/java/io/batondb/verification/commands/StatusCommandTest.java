@@ -2,6 +2,7 @@ package io.batondb.verification.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.ExitStatus;
 import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
@@ -128,6 +129,8 @@ final class StatusCommandTest {
         .contains("not writable", "Problem NO_QUORUM");
     assertThat(sendGet("/metrics").body())
         .contains("baton_readiness{action=\"write\",verdict=\"blocked\"} 1");
+    assertThat(commands.expectStatus(ExitStatus.FAILED, "offline west").err())
+        .contains("writes are still blocked", "NO_QUORUM");
   }
 
   /** A failover may have happened without the last server. */

@@ -19,6 +19,7 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -111,6 +112,26 @@ class PowerLossScenarioTest {
     assertThat(Convergence.exportValues(pair, pair.getRoles().getOwner()))
         .containsAllEntriesOf(ForkScenarioTest.indexValues(lost))
         .containsAllEntriesOf(ForkScenarioTest.indexValues(kept));
+  }
+
+  /** See journal/intact-majority.md. */
+  @Test
+  @ExpectedFailure("writes that the image lacks")
+  void serverThatNeedsASnapshotReportsWhatABlockImageLacks() {
+    Simulation simulation = Scenario.createWithLogBudget(1, 1 << 14);
+    SimulatedPair pair = simulation.getPair();
+    simulation.expectFork();
+    List<Write> lost = restoreBlockImage(simulation, Duration.ZERO);
+    pair.getServers().stream().skip(1).forEach(SimulatedServer::start);
+    for (int round = 0; round < 100; round++) {
+      writeHop(simulation, 2);
+    }
+    simulation.runFor(Duration.ofSeconds(8));
+
+    pair.getServers(EAST).getFirst().start();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(lost).as("writes that the image lacks").allMatch(write -> isLost(simulation, write));
   }
 
   @SeededTest
