@@ -156,7 +156,7 @@ class DamageProcessTest extends ProcessTestBase {
 
     faults.start("east-2", "east-3");
 
-    requireWritableEast(1);
+    writeToEveryPartition();
     faults.start("east-1");
     assertThat(deployment.waitUntilHealthy().epoch()).isEqualTo(1);
   }
