@@ -29,9 +29,6 @@ record MergePolicy(long bufferBytes) {
   /** A window that takes no more rows ends as one run, so that a look-up reads it once. */
   private static final double COMPLETE_GROWTH_FACTOR = 1.25;
 
-  /** A smaller permanent run is soon merged again, so it is not worth zstd. */
-  private static final int ZSTD_MERGES_PER_BUFFER = 8;
-
   /** See {@link CompactionTask}. */
   record Merge(List<Run> inputs, boolean collectsGarbage, Compression compression) {}
 
@@ -63,7 +60,8 @@ record MergePolicy(long bufferBytes) {
 
   private Merge createMerge(List<Run> inputs) {
     boolean permanent = inputs.getFirst().getLabel().windowEndMicros() == ExpiryRule.NEVER;
-    boolean large = SegmentRuns.sumRawBytes(inputs) >= bufferBytes / ZSTD_MERGES_PER_BUFFER;
+    // A smaller run is soon merged again, so it is not worth zstd, which doubles the cost.
+    boolean large = SegmentRuns.sumRawBytes(inputs) >= bufferBytes;
     return new Merge(inputs, false, permanent && large ? Compression.ZSTD : Compression.LZ4);
   }
 

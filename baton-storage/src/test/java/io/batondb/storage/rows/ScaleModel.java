@@ -58,6 +58,9 @@ final class ScaleModel {
 
   private static final int LOOKUPS_PER_SECOND = 1500;
 
+  /** A small write buffer implies 4 reader threads in place of 28, so each gets the same load. */
+  private static final int COLD_LOOKUPS_PER_SECOND = LOOKUPS_PER_SECOND * 4 / 28;
+
   /** So few look-ups follow each eviction that they almost never share a block. */
   private static final int COLD_LOOKUP_COUNT = 300;
 
@@ -222,7 +225,7 @@ final class ScaleModel {
     measureLookups("unknown", false, LOOKUPS_PER_SECOND, 1000);
     for (int count = 0; count < 2; count++) {
       ProcessCounters.evictFiles(directory);
-      measureLookups("disk", true, LOOKUPS_PER_SECOND, COLD_LOOKUP_COUNT);
+      measureLookups("disk", true, COLD_LOOKUPS_PER_SECOND, COLD_LOOKUP_COUNT);
     }
     recordWriteCosts("flush", ProcessCounters.readThreads(FLUSH_THREADS).subtract(flushStart));
     recordWriteCosts(
