@@ -47,7 +47,7 @@ patched to follow an environment variable. Two sessions ran. The second had the 
 | second session | 768, 487, 501, 727, 1,042 | 412, 513, 373, 536, 231 |
 | write p50 on an idle pair, second session | 2.0 | 2.3 |
 
-- The gateway phases ran first, so they include each deployment's first switchover. In most of the longest waits, the generator's own delay was the largest or second largest part.
+- With switchovers, the gateway phases ran first, so they include each deployment's first switchover. In most of the longest waits, the generator's own delay was the largest or second largest part.
 - At twice the load, the machine was saturated: 69% of the client writes were sent in time, none failed, the load kept 96% of its rate, the packets fell to 19,200, and the gateway thread used 43%.
   That shows level packets, but not the capacity of separate machines. The credits' own gain is not measured.
 - The first phase of each session had a p50 of 2 and 5 s after 35 to 40 s of warm-up. In the second it was all inside the generator. No direct phase ran first, so whether gateways lengthen a cold start is not known.
@@ -77,7 +77,7 @@ three timers with the leaders' rounds could save up to 14 ms for nothing, but ne
 ## What failed
 
 - **Clients that hedge through their spare gateway.** The idle spare has no interval to wait for, so its duplicate often won, and was refunded. With all disks slowed by 100 ms,
-  the simulator's client duplicated 5 to 7% of its writes, against a budget of 2%. For a gateway that was cut off from the Active, the budget was gone when it was needed, and writes still waited 2 s.
+  the simulator's client sent 5 to 7% of its writes twice, against a budget of 2%. For a gateway that was cut off from the Active, the budget was gone when it was needed, and writes still waited 2 s.
   Now the gateway hedges its oldest write per partition, once for all of its clients.
 - **Pings every 10 s on idle connections.** A gateway that was cut off from the Active took 4.5 to 6.2 s to say so. It pings every second.
 - **A probe timeout that doubled with each move and halved every 2 s.** In the first session, a starved gateway held a write for 548 ms after another had held it for 484. The cause is inferred.
@@ -93,7 +93,7 @@ The clients of odd random seeds use gateways, half of which pace at a few reques
 | --- | --- |
 | `gateway-ignores-lease` | `pausedGatewayPassesOnNoAcknowledgementOfALostWrite`, through `GatewayCheck`; not by 60 seeds |
 | `gateway-crosses-loss` | `gatewayContinuesAWriteAcrossASwitchoverButNotAcrossALoss`; not by 60 seeds |
-| `gateway-hides-attempt` | the random seeds 17 and 31, among others: a refused write is committed |
+| `gateway-hides-attempt` | the random seeds, such as 17 and 31: a refused write is committed |
 
 ## Not solved
 
