@@ -30,6 +30,19 @@ Only the chosen ones were built.
 - A restored role store has no `releases/*`. The first design watched for the absent document, which the simulator's store never delivers. Servers now register again when the `format` document changes.
 - A failover can lose the Level record. Nothing special is needed: the level is part of the stream's head, a rewind restores it, and the new Active appends the record again.
 
+## Results
+
+| check | result |
+| --- | --- |
+| 150 random seeds that mix two releases under faults | all passed |
+| both procedures in the simulator, with 3 and with 6 servers per cluster | no failed request, and no wait of 500 ms |
+| two real builds on 3 cores of a machine at a load average of 100 to 280, at 200 to 300 writes/s: a cluster at a time (2 runs), a server at a time (1 run) | no failed or lost write; longest waits of 1.4, 1.8 and 1.0 s. Part of each run was outside the load's measurement. |
+| the same at 1,000 writes/s, while a test run shared the 3 cores | no failed or lost write; 9.3 s |
+| finalize on two real builds, without load | The source waited for its target, the old client went on writing, and the old server was refused with both versions. |
+
+The waits on real processes say nothing about the target of 500 ms. All 9 servers and the starting JVMs shared the 3 cores, and in the run that was examined, the slowest writes came
+before any restart, or in the switchover, and had mostly waited for a busy client or server. The script must be run on an idle machine.
+
 ## Limits
 
 No format has level 2 yet. The tests run a release that declares one more level, which exercises the negotiation, the registration, the Level record, the
