@@ -40,8 +40,8 @@ Only the chosen ones were built.
 | the same at 1,000 writes/s, while a test run shared the 3 cores | no failed or lost write; 9.3 s |
 | finalize on two real builds, without load | The source waited for its target, the old client went on writing, and the old server was refused with both versions. |
 
-The waits on real processes say nothing about the target of 500 ms. All 9 servers and the starting JVMs shared the 3 cores, and in the run that was examined, the slowest writes came
-before any restart, or in the switchover, and had mostly waited for a busy client or server. The script must be run on an idle machine.
+The waits on real processes say nothing about the target of 500 ms. All 9 servers and the starting JVMs shared the 3 cores, and in the run that was examined, a write waited 1.5 s
+before any restart, mostly for its own starved client. The longest, 1.8 s, was in the switchover: 0.6 s refused, 0.4 s in the client, and 0.3 s without a leader. The script must be run on an idle machine.
 
 ## Limits
 
