@@ -1,5 +1,7 @@
 # Row store: a Java write buffer in front of RocksDB
 
+RocksDB has since been replaced: see [partition-files.md](partition-files.md).
+
 ## Problem
 
 Every row is stored on six replicas, so 1 µs per stored row is 6 µs of the 48 µs that one client row may cost. The owner
