@@ -32,6 +32,38 @@ abstract class HttpLoadCases {
   }
 
   @Test
+  void exportsOfOtherProgramsLoadExactlyWithTheirParameters() {
+    HttpEndpoint server = pair.getActiveHttp();
+    String query = "?columns=parcel,step,note,image&allowMissingColumns=true";
+    String postgresql = "a\t1\tx\\ny\t\\\\xc8c9cacb\n";
+    server
+        .send("PUT", load + "/chunks/1" + query, postgresql, "Content-Type", "text/csv")
+        .requireError(400, "INVALID_REQUEST", "--dialect postgresql");
+    server
+        .send(
+            "PUT",
+            load + "/chunks/1" + query + "&dialect=postgresql",
+            postgresql,
+            "Content-Type",
+            "text/csv")
+        .requireSuccess();
+    String cqlsh = "a,2,z,0xc8c9ca\r\n";
+    server
+        .send("PUT", load + "/chunks/2" + query, cqlsh, "Content-Type", "text/csv")
+        .requireError(400, "INVALID_REQUEST", "blobFormat");
+    server
+        .send(
+            "PUT",
+            load + "/chunks/2" + query + "&blobFormat=hex",
+            cqlsh,
+            "Content-Type",
+            "text/csv")
+        .requireSuccess();
+    assertThat(server.readColumn(rows + "/a", "note")).containsExactly("x\ny", "z");
+    assertThat(server.readColumn(rows + "/a", "image")).containsExactly("yMnKyw==", "yMnK");
+  }
+
+  @Test
   void loadContinuesOnTheNewActiveAndAnOldChunkOverwritesNothing() throws Exception {
     HttpEndpoint first = pair.getActiveHttp();
     assertThat(putCsv(first, 1, formatCsv(1, "loaded")).requireSuccess().path("nextChunk").asLong())
