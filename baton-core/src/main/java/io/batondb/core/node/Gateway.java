@@ -179,18 +179,25 @@ public final class Gateway implements ConnectionListener {
       } catch (BatonException exception) {
         request.respond(Failure.fromException(exception));
       }
-    } else if (message instanceof Subscribe subscription) {
-      // The transport has required the permission MONITOR.
-      session.sendStatus(available);
-      subscriptions.addSubscription(session, subscription);
-      respondToSubscriptions();
-    } else {
-      connection.send(
-          new Failure(
-              ErrorCode.INVALID_REQUEST,
-              "%s must be sent in an envelope".formatted(message.getClass().getSimpleName())));
+      return;
+    }
+    try {
+      handleNotification(session, message);
+    } catch (BatonException exception) {
+      connection.send(Failure.fromException(exception));
       connection.close();
     }
+  }
+
+  private void handleNotification(GatewaySession session, Message message) {
+    AccessRules.requirePermission(session.getCaller(), message);
+    if (!(message instanceof Subscribe subscription)) {
+      throw BatonException.invalid(
+          "%s must be sent in an envelope", message.getClass().getSimpleName());
+    }
+    session.sendStatus(available);
+    subscriptions.addSubscription(session, subscription);
+    respondToSubscriptions();
   }
 
   private void handleRequest(Request request) {

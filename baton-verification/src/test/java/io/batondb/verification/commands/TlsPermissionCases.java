@@ -144,10 +144,12 @@ abstract class TlsPermissionCases {
   void requestsNeedTheirPermission(Permission granted) throws Exception {
     Path tlsDirectory = deployment.issueCertificate(granted);
     for (Map.Entry<Message, Permission> request : listRequests().entrySet()) {
-      Message answer = sendMessage(tlsDirectory, Lane.CLIENT, new Envelope(1, request.getKey()));
-      assertThat(isForbidden(answer))
-          .as("%s: %s", request.getKey(), answer)
-          .isNotEqualTo(isExpectedAllowed(granted, request.getValue()));
+      for (Lane lane : List.of(Lane.CLIENT, Lane.GATEWAY)) {
+        Message answer = sendMessage(tlsDirectory, lane, new Envelope(1, request.getKey()));
+        assertThat(isForbidden(answer))
+            .as("%s: %s", request.getKey(), answer)
+            .isNotEqualTo(isExpectedAllowed(granted, request.getValue()));
+      }
     }
   }
 
