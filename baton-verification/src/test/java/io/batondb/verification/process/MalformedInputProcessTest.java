@@ -11,6 +11,7 @@ import io.batondb.producer.Destination;
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Envelope;
@@ -42,8 +43,14 @@ import org.junit.jupiter.api.Test;
 
 /** Malformed frames and rows get an error, enter no log, and stop no server. */
 class MalformedInputProcessTest extends ProcessTestBase {
-  /** The magic, version 2 and the client lane; see docs/formats/wire.md. */
-  private static final byte[] PREFACE = {'B', 'A', 'T', 'N', 0, 2, 0, (byte) Lane.CLIENT.ordinal()};
+  /** That of a client without a version text; see docs/formats/wire.md. */
+  private static final byte[] PREFACE =
+      ByteBuffer.allocate(48)
+          .put(new byte[] {'B', 'A', 'T', 'N', 0, 3})
+          .putShort((short) Lane.CLIENT.ordinal())
+          .putShort((short) Release.CURRENT.minLevel())
+          .putShort((short) Release.CURRENT.maxLevel())
+          .array();
 
   private static final int MUTATION_COUNT = 200;
   private static final TableSchema SCHEMA =
