@@ -22,6 +22,9 @@ monotonic clock. That replaces both special cases. The first attempt at holding 
 **Its cost:** While the sites disagree or one is down, a slow monotonic clock or a suspension of up to 5 s leaves the time behind, which delays expiry. On Linux, NTP slews
 both clocks alike, so only steps are missed. In the simulator, whose monotonic clocks are off by 2.4%, the error reaches 1.4 s per minute.
 
+**A regression of the first version:** It advanced only to the earlier reading. In a single cluster that was often the role store's, which is older and less exact, so the time trailed the
+wall clocks. `BackfillScenarioTest#rowsBelowTheHorizon*` then skipped rows that were written just after a `--skip-before` time. Witnesses within 500 ms now agree, as the two sites do.
+
 **What no rule can see:** For the same reason, a site whose NTP source slews it moves its monotonic clocks too. Without the other site, its servers then have no clock that
 disagrees. `CLOCK_MONOTONIC_RAW` would be one, but it drifts by seconds per day, and was not tried.
 

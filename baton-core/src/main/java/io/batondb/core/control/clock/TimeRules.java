@@ -95,10 +95,14 @@ final class TimeRules {
     }
     // A time that is ahead expires rows, and a drift is a series of small steps. The role store's
     // clock may be that of either site, so it is a second witness only if there is no other.
-    return advanceToEarliest(
-        base,
-        Objects.requireNonNullElseGet(evidence.localSite(), evidence::getEarliestLocalClock),
-        evidence.hasRemoteSite() ? evidence.remoteSite() : evidence.roleStore());
+    ClockReading first =
+        Objects.requireNonNullElseGet(evidence.localSite(), evidence::getEarliestLocalClock);
+    ClockReading second = evidence.hasRemoteSite() ? evidence.remoteSite() : evidence.roleStore();
+    // The second reading is older and less exact, and would hold the time behind a clock that it
+    // supports.
+    return second != null && first.isNear(second, TOLERANCE_MICROS)
+        ? advanceToEarliest(base, first)
+        : advanceToEarliest(base, first, second);
   }
 
   /**
