@@ -21,6 +21,7 @@ import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.GatewayStatus;
 import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
@@ -115,7 +116,9 @@ abstract class TlsPermissionCases {
           new ConnectionListener() {
             @Override
             public void onMessage(Connection connection, Message received) {
-              answer.complete(received instanceof Envelope envelope ? envelope.body() : received);
+              if (!(received instanceof GatewayStatus)) {
+                answer.complete(received instanceof Envelope envelope ? envelope.body() : received);
+              }
             }
 
             @Override
