@@ -44,6 +44,7 @@ final class InvariantChecker {
 
   void checkMember(SimulatedMember member) {
     RaftNode raft = member.getRaft();
+    checkProperty(raft.getOverruledIndex() == 0, "no committed entry is overruled", member);
     if (raft.isLeader()) {
       Long knownLeaderId = leaderIdsByTerm.putIfAbsent(raft.getTerm(), member.id);
       checkProperty(knownLeaderId == null || knownLeaderId == member.id, "election safety", member);

@@ -6,7 +6,6 @@ import static io.batondb.raft.ScriptedNode.createAppend;
 import static io.batondb.raft.ScriptedNode.createFollower;
 import static io.batondb.raft.ScriptedNode.createLeader;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.raft.RaftMessage.AppendAccepted;
 import io.batondb.raft.RaftMessage.AppendRejected;
@@ -119,12 +118,16 @@ final class ReplicationTest {
   }
 
   @Test
-  void conflictWithACommittedEntryViolatesAnInvariant() {
+  void conflictWithACommittedEntryKeepsTheLogAndLeavesTheGroup() {
     var node = createFollower(1, 1);
     node.receive(2, createAppend(1, new LogPoint(2, 1), 2));
-    assertThatThrownBy(() -> node.receive(3, createAppend(2, FIRST_POINT, 0, 2)))
-        .isInstanceOf(IllegalStateException.class)
-        .hasMessageContaining("commitIndex=2");
+
+    node.receive(3, createAppend(2, FIRST_POINT, 0, 2));
+
+    assertThat(node.raft.getOverruledIndex()).isEqualTo(2);
+    assertThat(node.raft.hasLeftGroup()).isTrue();
+    assertThat(node.raft.getLogPoint(node.raft.getLastIndex())).isEqualTo(new LogPoint(2, 1));
+    assertThat(node.takeMessagesTo(3)).isEmpty();
   }
 
   @Test
