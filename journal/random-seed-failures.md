@@ -33,12 +33,12 @@ Each check was changed only as far as the cause requires.
 | --- | --- | --- | --- |
 | 5006340, `37b9cfb` | A drained server stays a voter after it has left the placement, so its crash justifies a report. | `LossCauses` counts voters. | `DiscardedWitnessScenarioTest#crashOfAVoter*` |
 | 6001225, `39e52b9` | A recovery during a failover can revive uncommitted entries. They fork the stream, and the final report has a lower cut. | After such a revival, `LossStatusCheck` lets NOT_LOST become MAY_BE_LOST, if the write has survived or was never acknowledged. | `RecoveryScenarioTest#recoveryDuringAFailoverThatRevives*` |
-| 6200695, `79a8964` | A restore of several disks can revive such entries too. | `DurableLogs` compares the copies with the logs that they replace. | `DeposedLeaderScenarioTest#restoredUncommitted*` |
+| 6200695, `79a8964` | A restore of several disks can revive such entries too. | `DurableLogs` compares the copies with the logs that they replace. Only an erased row may then be replaced. | `DeposedLeaderScenarioTest#restoredUncommitted*` |
 | 6300405, `0d41dfe` | Rows that the Standby has got in a snapshot may leave the Active's log, like those that it has applied. | `LossCheck` uses the positions that the Standby has reported. | `ReleasedRowExportScenarioTest#rowsThatASnapshot*` |
 | 6400822, near `cec78d5` | A replaced replica exports entries that were never committed, and a replay may write them. | `ReplayCheck` accepts the unverified rows that `LossCheck` accepts in an export. | `RecoveryExportScenarioTest#uncommittedWrite*` |
 | 6400654, the same | A replica applies a committed row before its own fsync, so its intact disk may lack it after a power loss. | `IntactDiskCheck` compares with the durable log at each restart. | `RecoveryExportScenarioTest#survivorNeedNot*` |
 | 6400451, the same | A recovery begins an epoch too, and the other partitions rightly acknowledge writes of the previous one. | `GatewayCheck` uses the epoch of the last failover. | none |
-| 6403638, the same | A paused witness objected to an old disk after that had caught up, and the injector had then restored a second one. The product rightly waits for `recover`. | The simulated operator runs it. | none |
+| 6403638, the same | A paused witness objected to an old disk after that had caught up, and the injector had then restored a second one. The product rightly waits for `recover`. | The simulated operator runs it, if a partition has lost two voters at once. | none |
 | 6452595, the same | A fault of the role store can delay a server's record beyond its healing. A power loss then rightly leaves that log suspect. | `IntactMajorityCheck` first requires that every such mark is cleared. | none |
 | 6200588, `79a8964` | A workload took a load's version from a client clock that was 25 minutes ahead. The product rightly holds that load while the time is unconfirmed. | The version is at most 30 s ahead. | `ClockStartScenarioTest#versionAheadOfAnUnconfirmedTime*` has the product's side |
 

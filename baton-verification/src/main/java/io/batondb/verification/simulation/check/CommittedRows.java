@@ -70,13 +70,22 @@ public final class CommittedRows {
     if (known.row().equals(row)) {
       return;
     }
-    if (!forkExpected && !pair.getLogs().hasRevivedEntry(partition)) {
+    if (!forkExpected && !mayBeReplacedByRevivedEntry(known)) {
       throw new AssertionError(
           "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
     }
     // An Offline cluster's row displaces no write of the Active, so it belongs to no epoch.
     long epoch = server.getInfo().cluster().equals(pair.findOfflineCluster()) ? 0 : slot.epoch();
     conflictingRows.add(new StreamRow(partition, epoch, known.kind(), row, history.getTime()));
+  }
+
+  /** An entry that a restore has revived can replace only a row that a restore has erased. */
+  private boolean mayBeReplacedByRevivedEntry(StreamRow row) {
+    return pair.getLogs().hasRecoveryRevivedEntry(row.partition())
+        || (pair.getLogs().hasRevivedEntry(row.partition())
+            && pair.getClusters().stream()
+                .flatMap(pair::streamRestores)
+                .anyMatch(restore -> restore.hasErased(row.appliedAt())));
   }
 
   /** Returns every applied row, including both sides of a fork. */

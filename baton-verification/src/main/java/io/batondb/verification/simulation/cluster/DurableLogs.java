@@ -268,15 +268,19 @@ public final class DurableLogs {
    * later leader had replaced.
    */
   public boolean hasRevivedEntry(int partition) {
-    return partitionsWithRestoredEntry.contains(partition)
-        || membersByGroup.keySet().stream()
-            .filter(group -> group.partition() == partition)
-            .map(this::getMembers)
-            .anyMatch(members ->
-                members.values().stream()
-                    .anyMatch(seed ->
-                        members.values().stream()
-                            .anyMatch(other -> hasRevivedEntry(seed.log(), other.log()))));
+    return partitionsWithRestoredEntry.contains(partition) || hasRecoveryRevivedEntry(partition);
+  }
+
+  /** Like {@link #hasRevivedEntry}, without the restores. */
+  public boolean hasRecoveryRevivedEntry(int partition) {
+    return membersByGroup.keySet().stream()
+        .filter(group -> group.partition() == partition)
+        .map(this::getMembers)
+        .anyMatch(members ->
+            members.values().stream()
+                .anyMatch(seed ->
+                    members.values().stream()
+                        .anyMatch(other -> hasRevivedEntry(seed.log(), other.log()))));
   }
 
   private static boolean hasRevivedEntry(GroupLog seed, GroupLog other) {

@@ -7,6 +7,7 @@ import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.Machine;
@@ -16,7 +17,11 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * P9: an old copy of a disk is not trusted if a server that knows better is reachable throughout
@@ -100,7 +105,7 @@ final class RestoredDiskCheck {
       finished = true;
       deployment.getEvents().logEvent("the copy of " + server + " has no witness");
       finishWhenCaughtUp();
-      recoverAfterLateObjection();
+      recoverAfterLateObjection(collectDiskIds());
     } else {
       throw new AssertionError(
           "P9: server=%s trusts a disk at sequence=%d, although %s have seen more"
@@ -119,20 +124,41 @@ final class RestoredDiskCheck {
 
   /**
    * A witness that was unreachable can object after the copy has caught up, and another disk has
-   * failed. The operator then answers NO_QUORUM as the runbook says.
+   * failed. Only if two voters of one partition are then lost at once does the operator run {@code
+   * recover}.
    */
-  private void recoverAfterLateObjection() {
-    if (isCopyGone()) {
+  private void recoverAfterLateObjection(Map<SimulatedServer, Long> earlierDiskIds) {
+    boolean isDistrusted = getDiskId(server) != diskId;
+    if (isCopyGone() || (isDistrusted && server.isReady())) {
       return;
     }
-    if (Objects.requireNonNull(copy.findIdentity()).diskId() == diskId) {
-      deployment.getEvents().schedule(POLL_INTERVAL, this::recoverAfterLateObjection);
-    } else if (deployment.getPair().getServers(server.getInfo().cluster()).stream()
-        .anyMatch(other -> !other.equals(server) && !other.isReady())) {
-      deployment.getEvents().logEvent("a late objection to " + server + " meets another fault");
+    SimulatedPair pair = deployment.getPair();
+    Predicate<SimulatedServer> isLost =
+        other -> !other.isReady() && !Objects.equals(earlierDiskIds.get(other), getDiskId(other));
+    if (isDistrusted
+        && IntStream.range(0, pair.getPartitionCount())
+            .mapToObj(partition -> pair.getReplicas(server.getInfo().cluster(), partition))
+            .anyMatch(replicas ->
+                replicas.contains(server) && replicas.stream().filter(isLost).count() > 1)) {
+      deployment.getEvents().logEvent("a late objection to " + server + " meets another lost disk");
       deployment.permitLastResorts();
       RecoveryOperator.createAtConsole(deployment).start();
+    } else {
+      deployment
+          .getEvents()
+          .schedule(POLL_INTERVAL, () -> recoverAfterLateObjection(earlierDiskIds));
     }
+  }
+
+  private Map<SimulatedServer, Long> collectDiskIds() {
+    return deployment.getPair().getServers().stream()
+        .collect(Collectors.toMap(other -> other, RestoredDiskCheck::getDiskId));
+  }
+
+  /** Returns 0 for an empty disk. */
+  private static long getDiskId(SimulatedServer owner) {
+    DiskIdentity identity = owner.getDisk().getImage().findIdentity();
+    return identity == null ? 0 : identity.diskId();
   }
 
   private boolean isCopyGone() {
