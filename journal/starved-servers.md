@@ -15,4 +15,19 @@ With two of eight starved in `benchmarks/starved-servers`, the fence took 40 to 
 Each probe carries that share, and [the rules](../docs/architecture.md#dead-and-slow-servers) compare it with the neighbors'. Leaderships leave a few at a time, so a server that is late because of its own load stops
 once it has shed enough. They go only to a replica with at most half the share, and so never to a saturated one. They return after the existing backoff, from about four neighbors at a time, so that the first ones probe the server.
 
+## Result
+
+8 + 8 servers with gateways on one machine of 32 cores, two starved in each cluster. One run each. "After" also has the cubic [batch interval](batch-interval.md) and
+[the changes in the pause](switchover-wait.md#the-oldest-held-write), so the table does not isolate this rule. The simulator does: `SlowServerScenarioTest` moves each leadership once, and then no write waits 25 ms.
+
+| | before | after | target |
+| --- | --- | --- | --- |
+| write p50, p99, longest, ms | 55, 201, 617 | 43, 119, 461 | p99 100 |
+| elections in 40 s | 219 | 430 | |
+| ten switchovers: median fence, drain, activation, ms | 53, 50, 214 | 28, 47, 176 | |
+| their longest write wait: median, worst | 546, 2,095 | 571, 1,323 | 350, 500 |
+
+**The switchover's wait did not improve.** The machine has few idle cores for 16 backlogs at once: the generator's own delay was 36 to 435 ms of each slowest write. A starved server also stays some clients' gateway,
+and a server that becomes starved keeps leaderships for the first one to three seconds. Elections doubled, because each starvation now moves 32 leaderships away and back.
+
 **Not changed.** A single stall above 120 ms still causes a takeover, because a server that has died looks the same until it resumes. A demotion for storage still moves all leaderships at once.

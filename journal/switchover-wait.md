@@ -94,3 +94,25 @@ none. Markers do not cause the resends and role pushes that compete with a real 
 
 **Wrong at first.** The phases took each step's last occurrence. With 40 + 40 servers, leaderships moved after the promotion, the new
 leaders repeated the fence's event, and the report showed a commit of 0 ms. A step now counts when a partition first takes it.
+
+## The oldest held write
+
+On a quiet machine the slice's fence took 10 to 20 ms and its activation 30 to 150, and the longest wait had a median of 285 ms against a floor of 149. Samples from the 250 ms after each promotion, on an overloaded machine, showed no single cause.
+
+- **The backlog was one batch.** About 2,700 writes per server passed admission, compression, two logs, applying and the responses in sequence, so the oldest waited for the newest at each stage.
+  Only the oldest matters: one that arrived 100 ms later has 100 ms of slack. Slices lost [above](#on-separate-machines), when only three small records could be uncommitted; 16 can now.
+  They start at 12 writes per partition and double, which keeps each within its slack as long as the backlog is worked off twice as fast as it formed.
+- **Polls ran in the pause.** Status reports and the pause's own timeline, both JSON, had about a tenth of the owner's samples. They now wait for the `PauseWindow`.
+- **Followers applied the backlog at once**, on the thread that also leads other partitions. They now wait for the window's end. This was not measured alone, and is not in the table.
+
+Ten switchovers at the slice's load from 300 clients, on 18 cores. One run each; the second also has the cubic [batch interval](batch-interval.md).
+
+| medians, ms | fence | drain | commit | activation | longest wait; the first, which was the worst |
+| --- | --- | --- | --- | --- | --- |
+| before | 11 | 42 | 84 | 53 | 285; 519 |
+| slices, and no polls | 9 | 41 | 82 | 48 | 257; 361 |
+
+The activation includes the last slice, so it hardly changes. **The target of 200 ms is missed.** Switchovers away from the clients took 213 to 236 ms after the first. Those towards them took 247 to 313, of which 26 to 107 were in the generator,
+which gets the refusals of a whole round trip at once. In the first switchover, 240 of 361 ms were in the generator.
+
+**The scratch pair stays.** Method profiles from an ahead-of-time cache would need a training run with the user's JVM options, and mirrored writes would not run the append or the response. Neither was tried.
