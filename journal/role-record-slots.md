@@ -15,4 +15,4 @@ journal, which can wait for the row store's dirty pages. The copy was also writt
 A slot is used only if no other document has changed. The file is written again, with free slots, within a second after the switchover.
 
 **Gain.** Not resolved. On a quiet machine with a fast disk and the slice's load, the fence's median was 20 ms before and 18 after, in ten switchovers each, together with
-[the batch interval](batch-interval.md). The wrong guess was that this copy was most of the fence there. It should matter more with 1,024 partitions and a busy disk, which was not measured.
+[the batch interval](batch-interval.md).  In three later pairs of runs the medians were 15 to 20 ms before and 9 to 12 after, with all other changes. It should matter more with 1,024 partitions and a busy disk, which was not measured.

@@ -133,8 +133,11 @@ final class Installation implements AutoCloseable {
 
   private void waitUntilHealthy() throws IOException, InterruptedException {
     try (PairSession session = openSession()) {
-      Polling.waitUntil(Program.TIMEOUT, () -> session.getStatus().switchoverBlockers().isEmpty());
-      assertThat(session.getStatus().switchoverBlockers()).isEmpty();
+      // A further status could fall into the return of a leadership to its preferred server.
+      List<String> blockers =
+          Polling.fetchUntil(
+              Program.TIMEOUT, () -> session.getStatus().switchoverBlockers(), List::isEmpty);
+      assertThat(blockers).isEmpty();
     }
   }
 

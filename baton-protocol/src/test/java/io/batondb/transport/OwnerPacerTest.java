@@ -52,6 +52,19 @@ class OwnerPacerTest {
   }
 
   @Test
+  void pauseHasRoundsOfEightMillisecondsWhateverItsInput() {
+    do {
+      measureMeanInterval(0, 0.2, OwnerPacerTest::getConstantRate);
+    } while (pacer.getIntervalNanos() == 0);
+    assertThat(pacer.getIntervalNanos()).isLessThan(MILLISECOND);
+
+    pacer.setUrgency(Urgency.CRITICAL);
+    assertThat(pacer.getIntervalNanos()).isEqualTo(8 * MILLISECOND);
+    assertThat(measureMeanInterval(0, 0.2, intervalNanos -> intervalNanos == 0 ? INPUT_RATE : 0))
+        .isEqualTo(8 * MILLISECOND);
+  }
+
+  @Test
   void sleepsOnlyIfEventsAreMoreFrequentThanTheCycle() {
     measureMeanInterval(MILLISECOND, 0.9, OwnerPacerTest::getConstantRate);
 
