@@ -151,6 +151,7 @@ lower version. They commute, so they need no sequence. One is dropped below the 
 
 - A look-up reads its blocks one after the other. At 0.4 ms per read that is 3 ms; a prototype with parallel reads halved it.
 - After a restart or a switchover, index pages load on demand, 64 KiB at a time: 300,000 reads at full size (extrapolated). Nothing warms them in the background.
+- The conversion fails the start at a read error, which may be transient. No test injects one: a directory in place of a file shows as a wrong size. Its crash test injects exceptions, not power loss.
 - The conversion blocks the start. No store above 18 GB exists; one of 2.25 TB would take hours.
 - No real server has run with 50 GB under a memory cap, and the sizing page's measured figures are RocksDB's.
 - Thousands of written segments cost about 300 bytes of heap per run, which the limit on tables does not count.

@@ -67,7 +67,7 @@ final class LegacyMigration {
           .migrateFamilies();
       catalog.finishMigration();
     } catch (RocksDBException failure) {
-      throw LegacyStore.isDamage(failure)
+      throw LegacyStore.isDamage(failure) && !LegacyStore.isReadError(failure)
           ? directory.recordCorruption(failure)
           : directory.wrapFailure(failure);
     }

@@ -56,7 +56,7 @@ final class LegacySegmentCopy implements AutoCloseable {
       iterator.status();
       return null;
     } catch (RocksDBException failure) {
-      if (!LegacyStore.isDamage(failure)) {
+      if (!isPermanentDamage(failure)) {
         throw failure;
       }
       damagedSegments.addSegment(segmentId, failure);
@@ -70,6 +70,11 @@ final class LegacySegmentCopy implements AutoCloseable {
     return nextKey;
   }
 
+  /** A read error may be transient, so it fails the start: the family is about to be deleted. */
+  private static boolean isPermanentDamage(RocksDBException failure) {
+    return LegacyStore.isDamage(failure) && !LegacyStore.isReadError(failure);
+  }
+
   private RocksIterator openIterator(byte[] orderedKey) {
     RocksIterator iterator = store.getDatabase().newIterator(family.handle(), options);
     iterator.seek(LegacyStore.createRowKey(segmentId, orderedKey));
@@ -81,7 +86,7 @@ final class LegacySegmentCopy implements AutoCloseable {
       iterator.status();
       return true;
     } catch (RocksDBException failure) {
-      if (!LegacyStore.isDamage(failure)) {
+      if (!isPermanentDamage(failure)) {
         throw new IOException("cannot read segmentId=" + segmentId, failure);
       }
       return false;

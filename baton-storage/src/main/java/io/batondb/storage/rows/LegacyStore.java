@@ -145,8 +145,11 @@ final class LegacyStore implements AutoCloseable {
     return status != null
         && (status.getCode() == Status.Code.Corruption
             || (status.getCode() == Status.Code.IOError
-                && (reason.contains("No such file or directory")
-                    || reason.contains("While pread"))));
+                && (reason.contains("No such file or directory") || isReadError(failure))));
+  }
+
+  static boolean isReadError(RocksDBException failure) {
+    return String.valueOf(failure.getMessage()).contains("While pread");
   }
 
   static byte[] createMetadataKey(int recordType, int number) {
@@ -222,6 +225,9 @@ final class LegacyStore implements AutoCloseable {
                 database.getColumnFamilyMetaData(handle).levels().stream()
                     .flatMap(level -> level.files().stream())
                     .toList()));
+      } else if (!Arrays.equals(handle.getName(), RocksDB.DEFAULT_COLUMN_FAMILY)) {
+        throw new RocksDBException(
+            "unknown column family name=" + new String(handle.getName(), StandardCharsets.UTF_8));
       }
     }
     return families;

@@ -248,4 +248,16 @@ final class LegacyMigrationTest {
         .isInstanceOf(CorruptRowStoreException.class)
         .hasMessageContaining("CURRENT");
   }
+
+  @Test
+  void unknownColumnFamilyIsRefusedAndKept() throws IOException, RocksDBException {
+    try (var writer = new LegacyStoreWriter(directory)) {
+      writer.writeRows("other", 0, TestRows.createRows(1, 0, 1, 1).getFirst());
+    }
+    List<File> tables = listLegacyTables();
+    assertThatThrownBy(() -> new StoreDriver(directory, SETTINGS))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("name=other");
+    assertThat(tables).allMatch(File::exists);
+  }
 }

@@ -219,4 +219,26 @@ final class LegacyTornManifestTest {
       assertThat(new LegacyManifestRecords(extended).findInvalidTail()).hasValue(contents.length);
     }
   }
+
+  /** The file system has saved the MANIFEST's new length, but not the append's last sector. */
+  @Test
+  void zeroedLastSectorCostsOnlyItsCheckpoint() throws Exception {
+    byte checkpointNumber = 2;
+    try (var writer = new LegacyStoreWriter(directory)) {
+      // Each checkpoint appends one record. The last one must have its header in an earlier sector.
+      writer.writeCheckpoint(Map.of(0, new byte[] {++checkpointNumber}));
+      long previousBytes;
+      long sectorStart;
+      do {
+        previousBytes = Files.size(getManifest());
+        writer.writeCheckpoint(Map.of(0, new byte[] {++checkpointNumber}));
+        sectorStart = Files.size(getManifest()) / 512 * 512;
+      } while (sectorStart < previousBytes + 8 || sectorStart > Files.size(getManifest()) - 8);
+    }
+    byte[] contents = Files.readAllBytes(getManifest());
+    Arrays.fill(contents, contents.length / 512 * 512, contents.length, (byte) 0);
+    Files.write(getManifest(), contents);
+
+    assertOpensAtCheckpoint(checkpointNumber - 1);
+  }
 }

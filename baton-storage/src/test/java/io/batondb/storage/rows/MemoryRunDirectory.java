@@ -23,6 +23,7 @@ final class MemoryRunDirectory implements RunDirectory {
   private long capacityBytes = Long.MAX_VALUE;
   private long operationsUntilPowerLoss = Long.MAX_VALUE;
   private long readCount;
+  private volatile Runnable writeListener = () -> {};
 
   private static final class Content {
     byte[] data = new byte[0];
@@ -32,6 +33,11 @@ final class MemoryRunDirectory implements RunDirectory {
 
   synchronized void setCapacityBytes(long byteCount) {
     capacityBytes = byteCount;
+  }
+
+  /** {@code listener} runs after each write, on the writer's thread and without the monitor. */
+  void setWriteListener(Runnable listener) {
+    writeListener = listener;
   }
 
   synchronized long getUsedBytes() {
@@ -171,6 +177,12 @@ final class MemoryRunDirectory implements RunDirectory {
 
     @Override
     public int write(ByteBuffer source, long offset) throws IOException {
+      int length = appendBytes(source, offset);
+      writeListener.run();
+      return length;
+    }
+
+    private int appendBytes(ByteBuffer source, long offset) throws IOException {
       synchronized (MemoryRunDirectory.this) {
         requirePower();
         int length = (int) Math.min(source.remaining(), getUsableBytes());

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -165,6 +167,70 @@ final class RunCompactionTest {
     disk.setCapacityBytes(disk.getUsedBytes() + 1_300_000);
 
     waitForRunCount(1);
+  }
+
+  @Test
+  void runningCompactionIsAbortedWhenOtherWritersTakeItsSpaceAndRepeatedLater() throws IOException {
+    long reserveBytes = 1 << 20;
+    LocalRowStore store = openStore(SETTINGS.withDiskReserve(reserveBytes));
+    var abortedBytes = new AtomicLong();
+    disk.setWriteListener(() -> {
+      if (Thread.currentThread().getName().startsWith("rows-compact")
+          && abortedBytes.compareAndSet(0, disk.getUsedBytes())) {
+        // The rest of the output would fit, but only within the reserve.
+        disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes);
+        while (store.getFreeDiskBytes() > reserveBytes) {
+          LockSupport.parkNanos(1_000_000);
+        }
+      }
+    });
+    for (int version = 1; version <= 2; version++) {
+      writeRows(0, version, createRows(1, 600, 1000));
+      driver.checkpointStates(Map.of());
+    }
+
+    driver.runUntil(() -> disk.getUsedBytes() < abortedBytes.get());
+    assertThat(disk.getUsedBytes())
+        .as("both inputs, and no output")
+        .isBetween(1_200_000L, 1_300_000L);
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    driver.runUntil(() -> disk.getUsedBytes() < 700_000);
+  }
+
+  @Test
+  void smallRunsAreMergedBesideACompactionThatDoesNotFit() throws IOException {
+    LocalRowStore store = openStore(SETTINGS);
+    writeRows(0, 1, createRows(1, 1000, 1000));
+    driver.checkpointStates(Map.of());
+    disk.setCapacityBytes(disk.getUsedBytes() + 1_500_000);
+    writeRows(0, 2, createRows(1, 1000, 1000));
+    for (int flush = 0; flush < 40; flush++) {
+      writeRows(0, 2, createRows(2 + flush, 1, 10));
+      driver.checkpointStates(Map.of());
+    }
+
+    driver.runUntil(
+        () -> store.getMetrics().disk().runCount() <= 12 && disk.listFiles().size() <= 13);
+
+    assertThat(disk.getUsedBytes()).isGreaterThan(2_000_000);
+  }
+
+  /** Both segments are small enough to be sampled whole, the larger one first. */
+  @Test
+  void estimateCountsOverwrittenRowsAndNoAppendedOnes() throws IOException {
+    LocalRowStore store = openStore(SETTINGS.withDiskReserve(Long.MAX_VALUE));
+    disk.setCapacityBytes(1 << 30);
+    writeRows(0, 1, createRows(1, 30, 1000));
+    writeRows(1, 1, createRows(1, 30, 1000));
+    driver.checkpointStates(Map.of());
+    writeRows(0, 2, createRows(2, 30, 1000));
+    writeRows(1, 2, createRows(1, 10, 1000));
+    driver.checkpointStates(Map.of());
+
+    driver.runUntil(() -> store.getMetrics().disk().garbageBytes() > 0);
+
+    assertThat(store.getMetrics().disk().garbageBytes()).isBetween(9500L, 11_000L);
   }
 
   @Test

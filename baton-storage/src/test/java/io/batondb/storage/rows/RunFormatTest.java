@@ -1,6 +1,7 @@
 package io.batondb.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.RowRange;
@@ -185,5 +186,23 @@ final class RunFormatTest {
       verifyInterval(
           new Run(run.getDescriptor(), file.getOrCreateFile(), 0), KeyInterval.ALL, cache, 5000);
     }
+  }
+
+  @ParameterizedTest(name = "sortKey={0}")
+  @CsvSource({"4", "5"})
+  void keyThatIsNotAscendingIsRejected(int sortKey) throws IOException {
+    var writer =
+        new RunWriter(new RunFileWriter(files, new FullDiskRetry(), RunFileWriter.Throttle.NONE));
+    writer.startRun(FrameCodec.Compression.NONE);
+    writer.addRow(createTombstone(5));
+    assertThatThrownBy(() -> writer.addRow(createTombstone(sortKey)))
+        .hasMessageContaining("must be above previousKey");
+  }
+
+  private static StoredRow createTombstone(int sortKey) {
+    byte[] key = KeyInterval.from(RowRange.forKey(StoreDriver.createKey(1, sortKey))).lower();
+    var row = new StoredRow();
+    row.wrapKey(key, 0, key.length);
+    return row.createTombstone(1, 1);
   }
 }
