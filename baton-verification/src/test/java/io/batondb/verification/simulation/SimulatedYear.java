@@ -175,7 +175,9 @@ final class SimulatedYear {
       }
     }
     simulation.runFor(Duration.ofSeconds(2));
-    for (Table table : simulation.awaitResult(client.listDroppedTables())) {
+    List<Table> droppedTables = simulation.awaitResult(client.listDroppedTables());
+    assertThat(droppedTables).as("the tables of earlier days have expired").hasSizeBetween(1, 2);
+    for (Table table : droppedTables) {
       simulation.awaitResult(client.purgeTable(table.name()));
     }
     putKeys(simulation.getWorkloads().addInboundClient(LONG_TIMEOUT));
