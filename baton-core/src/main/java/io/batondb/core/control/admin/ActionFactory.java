@@ -8,35 +8,32 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the requests of one caller for the history, in the words of their commands. */
 record ActionFactory(long timeMillis, @Nullable String certificate) {
 
-  AdminAction describeChange(AdminRequest.Change change, IntFunction<String> getTableName) {
+  /** Requires a valid {@code change}. {@code tableName} is used if that has a table id. */
+  AdminAction describeChange(AdminRequest.Change change, String tableName) {
     return switch (change) {
       case AdminRequest.CreateTable create ->
           createAction("table create", create.name(), create.schema().describe());
       case AdminRequest.AddColumn add ->
           createAction(
-              "table add-column",
-              getTableName.apply(add.tableId()),
-              add.column().name() + ":" + add.column().type());
+              "table add-column", tableName, add.column().name() + ":" + add.column().type());
       case AdminRequest.PurgeTable purge ->
-          createAction(
-              "table purge", getTableName.apply(purge.tableId()), "tableId=" + purge.tableId());
+          createAction("table purge", tableName, "tableId=" + purge.tableId());
       case AdminRequest.DropTable drop ->
           createAction(
               "table drop",
-              getTableName.apply(drop.tableId()),
+              tableName,
               "tableId=%d, keep=%s"
                   .formatted(
                       drop.tableId(), DurationFormat.format(Duration.ofMillis(drop.keepMillis()))));
       case AdminRequest.SetTtl set ->
           createAction(
               "table set-ttl",
-              getTableName.apply(set.tableId()),
+              tableName,
               "ttl="
                   + (set.ttlMicros() == null
                       ? "none"
@@ -93,7 +90,7 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
       case AdminRequest.GuardedChange guarded ->
           guarded.change() instanceof AdminRequest.RecoverPartitions
                   || guarded.change() instanceof AdminRequest.AcceptTime
-              ? describeChange(guarded.change(), String::valueOf)
+              ? describeChange(guarded.change(), "")
               : null;
       case AdminRequest.StartTransition _, AdminRequest.CreateTable _ -> null;
       case AdminRequest.AbortTransition abort -> createAction("abort", abort.transitionId(), "");

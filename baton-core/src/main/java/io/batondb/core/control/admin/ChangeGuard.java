@@ -65,9 +65,10 @@ final class ChangeGuard {
               responder,
               () -> {
                 // A purge removes the name that the description needs.
-                AdminAction action = describeChange(batch);
+                String subject = getSubject(batch);
                 if (apply.test(batch)) {
-                  batch.addAction(action);
+                  // Only a change that was valid can be described.
+                  batch.addAction(describeChange(subject));
                 }
                 return respond;
               },
@@ -136,9 +137,9 @@ final class ChangeGuard {
     }
   }
 
-  private AdminAction describeChange(ChangeBatch batch) {
+  private AdminAction describeChange(String subject) {
     return new ActionFactory(context.getTimeMillis(), certificate)
-        .describeChange(request.change(), tableId -> getTableName(batch, tableId));
+        .describeChange(request.change(), subject.substring(subject.indexOf('/') + 1));
   }
 
   private String getSubject(ChangeBatch batch) {
