@@ -22,6 +22,7 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 6402971, near `cec78d5` | A complete export listed a row that was not lost. | A leader without the tail in its log had exported from its row store, in which a snapshot had raised a position above the cut. The next leader's export did not replace that row. | A complete export is read without the rows from a row store. | `ReplayScenarioTest#completeExportOmits*` |
 | 6501433, `a91b484` | Two replicas differed after a recovery. | [The survivor's row store was ahead of its log](rows-ahead-of-the-log.md). | The row store keeps only what a checkpoint covers. | `RecoveryExportScenarioTest#survivorNeedNot*` |
 | 6502087, `a91b484` | A crash of intact disks and a discard caused a report. | A server had crashed at the start of a wait for the Standby, when its log had a flag without an epoch. It returned five epochs later, and dated the wait to that epoch. The scenario then showed that restarted replicas also adopt a wait of an earlier epoch before they have applied their logs. | The flag has the epoch, and a stream that has passed it ends the wait. | `RestoredMajorityScenarioTest#voterThatCrashesAtTheStart*` |
+| 1000000005, `0f49400` | No new client could write for 30 s. | Clients whose clocks were 108 s ahead had filled the cursors' memory. A cursor cannot be released before the time in its id, which could be an hour ahead. | While the memory is over half full, an id may be ahead only by the minimum idle time. The client then takes the partition's time. | `ChurnScenarioTest#clientsWithFast*` |
 
 Seeds 6103928, 6104994 and 6151551 of `39e52b9` had the symptom of 6200676. Only their logs were read, not their traces.
 

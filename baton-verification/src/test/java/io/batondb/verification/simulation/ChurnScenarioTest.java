@@ -80,6 +80,23 @@ class ChurnScenarioTest {
         .isEmpty();
   }
 
+  /** See journal/random-seed-failures.md. */
+  @Scenario.SeededTest
+  void clientsWithFastClocksDoNotKeepNewOnesOut(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(
+                Scenario.checkpointEvery(Duration.ofSeconds(1))
+                    .withCursors(RandomScenario.CHURN_SETTINGS)));
+    ChurnWorkload churn = simulation.getWorkloads().addChurn(EAST, Duration.ofSeconds(5));
+    churn.getMachine().addClockError(Duration.ofMinutes(30), 0);
+    churn.start(Duration.ofMillis(5));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    simulation.finishAndVerify();
+  }
+
   @Scenario.SeededTest
   void redeploymentsAcrossASwitchoverAndARestartCauseNoErrorAndBoundedCursors(long seed) {
     var simulation =

@@ -1,6 +1,7 @@
 package io.batondb.core.partition.admission;
 
 import io.batondb.core.common.Responder;
+import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.ClientGeneration;
@@ -10,7 +11,7 @@ import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 
 /** A client's id carries its creation time, so that an id whose cursor is gone is refused. */
-record ClientPolicy(AppliedLog log) implements ProducerPolicy {
+record ClientPolicy(ShardContext context, AppliedLog log) implements ProducerPolicy {
   @Override
   public void validateHeader(Batch batch) {
     if (batch.rows().rowCount() == 0) {
@@ -27,8 +28,13 @@ record ClientPolicy(AppliedLog log) implements ProducerPolicy {
     long timeMillis = tail.getTimeMillis();
     long retentionMillis = ProducerId.Kind.CLIENT.getRetentionMillis();
     long creationMillis = ClientGeneration.getCreationMillis(batch.producer().high());
+    // A cursor cannot be released before its id's time, so fast clocks could fill the memory.
+    long maxLeadMillis =
+        context.memory().getCursors().isReleaseDue(ProducerId.Kind.CLIENT)
+            ? context.settings().cursors().minIdleTime().toMillis()
+            : retentionMillis;
     if (creationMillis >= Math.max(timeMillis - retentionMillis, tail.getClientCutoffMillis())
-        && creationMillis <= timeMillis + retentionMillis
+        && creationMillis <= timeMillis + maxLeadMillis
         && generation.allowsId(batch.producer().high())) {
       return true;
     }

@@ -18,7 +18,7 @@ import io.batondb.protocol.message.WriteResponse;
 sealed interface ProducerPolicy permits ClientPolicy, NamedPolicy, LoadPolicy, InboundPolicy {
   static ProducerPolicy create(ProducerId.Kind kind, ShardContext context, AppliedLog log) {
     return switch (kind) {
-      case CLIENT -> new ClientPolicy(log);
+      case CLIENT -> new ClientPolicy(context, log);
       case NAMED -> new NamedPolicy(log);
       case LOAD -> new LoadPolicy(context, log);
       case INBOUND -> new InboundPolicy(context);
