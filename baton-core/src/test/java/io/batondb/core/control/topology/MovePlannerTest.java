@@ -252,6 +252,24 @@ class MovePlannerTest {
   }
 
   @Test
+  void hotPartitionsOfOneSetOfAScatteredClusterEndOnDifferentServers() {
+    Topology topology = Placement.createTopology("pair", createServers(40, 3), 1024);
+    Set<Integer> firstSet = Set.copyOf(topology.getReplicas(CLUSTER, 0));
+    Set<Integer> hot =
+        IntStream.range(0, 1024)
+            .boxed()
+            .filter(partition -> firstSet.containsAll(topology.getReplicas(CLUSTER, partition)))
+            .limit(4)
+            .collect(Collectors.toSet());
+
+    Topology result = planUntilStable(topology, Set.of(), hot);
+
+    assertThat(hot.stream().flatMap(partition -> result.getReplicas(CLUSTER, partition).stream()))
+        .hasSize(12)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void brieflyHotPartitionsMoveOnlyTheirLeaders() {
     Topology topology = createRing(9, 3, 64);
     Set<Integer> hot = Set.of(0, 9, 18);
