@@ -56,6 +56,11 @@ final class LoadCommandWorkload extends BlockingWorkload {
 
   /** By design, a command that reaches no server at its start fails within seconds. */
   private static boolean hasTimedOutBeforeLoading(CommandResult result) {
-    return result.err().startsWith("baton: the deadline passed");
+    return result
+        .err()
+        .lines()
+        .dropWhile(line -> line.startsWith("waiting: no server has returned the schema"))
+        .limit(1)
+        .anyMatch(line -> line.startsWith("baton: the deadline passed"));
   }
 }
