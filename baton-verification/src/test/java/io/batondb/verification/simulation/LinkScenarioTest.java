@@ -157,12 +157,14 @@ final class LinkScenarioTest {
     fixture.putRows(20, 10);
     setSourceTime(fixture, Duration.ZERO);
 
-    fixture.waitForError("ahead of the agreed time");
+    // After a change of leader, the error names the source's stream time until the next attempt.
+    fixture.runUntil("the link had an error", () -> !fixture.getStatus().errors().isEmpty());
     for (int count = 0; count < 20; count++) {
       fixture.events.runFor(Duration.ofMillis(700));
       assertThat(fixture.getStatus().errors()).isNotEmpty();
     }
 
+    fixture.waitForError("ahead of the agreed time");
     assertThat(fixture.readTargetValues()).isEqualTo(valuesBefore);
     fixture.verifyTarget();
   }
