@@ -38,9 +38,10 @@ Only the chosen ones were built.
 | both procedures in the simulator, with 3 and with 6 servers per cluster | no failed request, and no wait of 500 ms |
 | two real builds on 3 cores of a machine at a load average of 100 to 280, at 200 to 300 writes/s: a cluster at a time (2 runs), a server at a time (1 run) | no failed or lost write; longest waits of 1.4, 1.8 and 1.0 s. Part of each run was outside the load's measurement. |
 | the same at 1,000 writes/s, while a test run shared the 3 cores | no failed or lost write; 9.3 s |
+| `RollingUpgradeProcessTest` on 32 cores beside other test suites, at 200 writes/s (1 run) | no failed or lost write; longest waits of 397 ms by server, 370 ms back by cluster, 422 ms by cluster, and 491 ms in the finalize phase. The load missed 16, 8, 0 and 14 s of the steps. |
 | finalize on two real builds, without load | The source waited for its target, the old client went on writing, and the old server was refused with both versions. |
 
-The waits on real processes say nothing about the target of 500 ms. All 9 servers and the starting JVMs shared the 3 cores, and in the run that was examined, a write waited 1.5 s
+The waits on 3 cores say nothing about the target of 500 ms. All 9 servers and the starting JVMs shared the 3 cores, and in the run that was examined, a write waited 1.5 s
 before any restart, mostly for its own starved client. The longest, 1.8 s, was in the switchover: 0.6 s refused, 0.4 s in the client, and 0.3 s without a leader. The script must be run on an idle machine.
 
 ## Limits
