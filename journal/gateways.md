@@ -71,6 +71,9 @@ The gateway thread used 0.51 cores. **The p50 was 115 ms, against the control's 
 
 A third of that thread's Java samples were the generator's search for parcel ids, which no longer allocates.
 
+A second run, with that change and the shorter batch interval, had a p50 of 71 ms and a p99 of 177. The longest wait in ten switchovers had a median of 690 ms and a worst of 1,386.
+With scattered replicas, a server had 48,000 packets/s. All of these miss their targets.
+
 Pacing is the price of the packets: three independent timers each cost half an interval. Halving the clients' interval would save 10 ms, and add about 10,000 packets/s. Aligning the
 three timers with the leaders' rounds could save up to 14 ms for nothing, but needs a common phase and concentrates the work. Neither was tried.
 
@@ -83,7 +86,7 @@ three timers with the leaders' rounds could save up to 14 ms for nothing, but ne
 - **A probe timeout that doubled with each move and halved every 2 s.** In the first session, a starved gateway held a write for 548 ms after another had held it for 484. The cause is inferred.
   The timeout now returns to 20 ms half a second after a move. It must still double: on a slow link the ping waits behind the client's own requests, which follow each move.
 - **A majority as the test of a gateway's health.** With all scenario clients on gateways, `isolatedMajorityCommitsNothingOnceItIsReplaced` never ended: the gateway was part of a majority that had missed a recovery.
-  A client now retries a failed partition through each of its gateways in turn.
+  A client now retries a failed partition through each of its gateways in turn. At first one success ended that, so look-ups sent the waiting writes back to the failed gateway, and one waited 6.2 s. The choice now lasts 3 s.
 
 ## Checks
 

@@ -1,7 +1,6 @@
 package io.batondb.producer;
 
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -42,7 +41,7 @@ final class GatewayTable {
 
   private static final long NEAR_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
 
-  private static final long FALLBACK_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long FALLBACK_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** From best to worst. */
   private enum Health {
@@ -188,7 +187,9 @@ final class GatewayTable {
   /** Must be called every {@link ServerConnection#TICK_INTERVAL}. */
   void maintainLinks() {
     clusters.values().forEach(cluster -> cluster.maintainLinks(current));
-    fallbacks.values().removeIf(fallback -> fallback.endNanos() < scheduler.getNanoTime());
+    if (fallbacks.values().removeIf(fallback -> fallback.endNanos() < scheduler.getNanoTime())) {
+      host.onStateChange();
+    }
 
     GatewayLink best = findBestLink();
     if (best != null && !best.equals(current) && !best.isProbing()) {
@@ -296,10 +297,8 @@ final class GatewayTable {
    *
    * @return whether the partition's route has changed
    */
-  boolean recordResponse(int partition, ServerConnection source, Message response) {
-    if (!(response instanceof Failure failure)) {
-      return !fallbacks.isEmpty() && fallbacks.remove(partition) != null;
-    }
+  boolean recordFailure(int partition, ServerConnection source, Failure failure) {
+
     GatewayLink link = findLeaderLink(partition);
     if (link == null
         || !link.connection.equals(source)

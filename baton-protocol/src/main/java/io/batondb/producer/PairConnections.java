@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
@@ -162,9 +163,10 @@ final class PairConnections {
   /** Must precede the handling of each response that has come through a gateway. */
   void recordGatewayResponse(Message request, ServerConnection source, Message response) {
     if (gateways != null
+        && response instanceof Failure failure
         && request instanceof PartitionRequest addressed
         && !(request instanceof ReadRequest read && read.consistency() == Consistency.STALE)
-        && gateways.recordResponse(addressed.partition(), source, response)) {
+        && gateways.recordFailure(addressed.partition(), source, failure)) {
       routeVersion++;
     }
   }

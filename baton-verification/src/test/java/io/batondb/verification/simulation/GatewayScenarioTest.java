@@ -258,10 +258,11 @@ class GatewayScenarioTest {
     simulation.runFor(Duration.ofSeconds(2));
     server.start();
     var clientCounts = new HashSet<Long>();
-    for (int second = 0; second < 25; second++) {
+    // A client moves only on its tick, so this sees every step.
+    for (int tick = 0; tick < 50; tick++) {
       writeOnEachClient.run();
       clientCounts.add(gateways.values().stream().filter(server.getMachine()::equals).count());
-      simulation.runFor(Duration.ofSeconds(1));
+      simulation.runFor(Duration.ofMillis(400));
     }
 
     assertThat(gateways).isEqualTo(expectedGateways);
