@@ -15,6 +15,7 @@ import io.batondb.verification.simulation.check.IntactDiskCheck;
 import io.batondb.verification.simulation.check.LossCheck;
 import io.batondb.verification.simulation.check.LossStatusCheck;
 import io.batondb.verification.simulation.check.OverreportedLosses;
+import io.batondb.verification.simulation.check.OverruledLogCheck;
 import io.batondb.verification.simulation.check.PromotionCheck;
 import io.batondb.verification.simulation.check.RoleTransitionCheck;
 import io.batondb.verification.simulation.check.StreamCheck;
@@ -102,6 +103,7 @@ public final class Simulation {
                     roles.transition() == null ? null : roles.transition().describe())));
     RoleTransitionCheck.install(pair, history);
     PromotionCheck.install(pair);
+    OverruledLogCheck.install(pair, events);
     AcknowledgementCheck.install(pair, deployment.getNetwork());
     AcknowledgementCheck.install(thirdCluster, deployment.getNetwork());
     GatewayCheck.install(pair, deployment.getNetwork());

@@ -113,6 +113,11 @@ public final class AppliedLog {
     return recoveredIndex;
   }
 
+  /** See {@link RaftNode#getOverruledIndex}. */
+  public boolean isOverruled() {
+    return raft.getOverruledIndex() > 0;
+  }
+
   /** Returns whether no entries are being read, decoded or applied. */
   public boolean isIdle() {
     return !applyPending;

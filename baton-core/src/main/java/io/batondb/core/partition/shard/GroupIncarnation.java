@@ -66,7 +66,7 @@ final class GroupIncarnation {
   /** Runs before the replica sends anything under a new role record, and on every tick. */
   void reconcile() {
     long version = context.getView().recoveries().version();
-    if (version == settledVersion && raft.getOverruledIndex() > 0 && !members.isRemoved()) {
+    if (version == settledVersion && log.isOverruled() && !members.isRemoved()) {
       retireOverruledLog();
     }
     if (version == settledVersion) {
@@ -117,9 +117,7 @@ final class GroupIncarnation {
 
   /** See {@link OverruledLog#findUnreportedRange}. */
   LossReport.@Nullable Range findUnreportedRange() {
-    return overruledLog == null || raft.getOverruledIndex() == 0
-        ? null
-        : overruledLog.findUnreportedRange();
+    return overruledLog == null || !log.isOverruled() ? null : overruledLog.findUnreportedRange();
   }
 
   /** Returns whether no report needs a further row of this replica. */
