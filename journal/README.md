@@ -22,6 +22,9 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Design review](design-review.md)
 - [Review of increments, released cursors and retired loads](review-increments-and-cursors.md)
 - [Assumptions about libraries and the kernel](library-assumptions.md)
+- [Gateways at full size](full-size-gateways.md)
+- [A shared table and a steady state for `bench`](steady-state-benchmark.md)
+- [Leaderships on a starved server](starved-servers.md)
 
 ### Roles, leases and time
 
@@ -37,6 +40,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [The role store's client and members](role-store-client.md)
 - [Growth of the role store](role-store-growth.md)
 - [A saturated link made a live cluster look dead](saturated-link.md)
+- [Saving the role record inside a pause](role-record-slots.md)
 
 ### Requests
 
@@ -50,13 +54,19 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [CPU per row](pacing.md)
 - [Hot partitions, and the share of loads](hot-partitions.md)
 - [Cursors](cursors.md)
-- [Sending catalog changes](catalog-changes.md)
+- [Bursts of catalog changes, their history, and undrop](catalog-changes.md)
 - [The HTTP gateway](http-gateway.md)
 - [Bulk loads](bulk-load.md)
 - [Refusing input that was misread](input-refusals.md)
 - [Inbound links: backfill and cost](inbound-links.md)
 - [Memory bounds](memory-bounds.md)
 - [TLS and permissions](security.md)
+- [Gateways: four connections per client, and batches that grow with the load](gateways.md)
+- [The format of a write](write-request-format.md)
+- [A batch interval that follows the owner's load](batch-interval.md)
+- [Which pair a new client's seeds mean](seed-selection.md)
+- [Many keys in one read, and several rows in one write](several-keys-and-rows.md)
+- [Exports of other programs](export-dialects.md)
 
 ### Replication and recovery
 
@@ -69,6 +79,9 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [The Standby as a witness of the stream](stream-forks.md)
 - [Damage repair: a flipped bit costs one replica's rows, and no vote](damage-repair.md)
 - [Last resorts](last-resorts.md)
+- [A majority of intact disks resumes by itself](intact-majority.md)
+- [Scattered replicas](scattered-replicas.md)
+- [Snapshots that continue](resumable-snapshots.md)
 
 ### Storage
 
@@ -81,6 +94,9 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Many tables: shared windows and shared buffers](shared-windows.md)
 - [Queues: remembering empty ranges](empty-ranges.md)
 - [Space: overwritten rows, and room for compactions](space-amplification.md)
+- [Each partition owns its files](partition-files.md)
+- [How soon a deleted value leaves the disks](erasure.md)
+- [Changing a time to live](changing-a-ttl.md)
 
 ### Operation
 
@@ -88,6 +104,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [One evaluation of the status](status-evaluation.md)
 - [Where a write's time goes](write-stages.md)
 - [A reserved heap by default](jvm-options.md)
+- [Versioned formats and the feature level](feature-level.md)
 
 ### Structure and tests
 
@@ -218,7 +235,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [A new server ended the wait for the Standby](new-member-skips-standby-wait.md)
 - [`status` counted replaced replicas as a quorum](no-quorum-unreported-after-recover.md)
 - [`node remove` printed "0 replicas left", and waited](node-remove-reports-no-replicas.md)
-- [A lost delete with an old version does not stall a link (open)](old-delete-escapes-lost-delete-check.md)
+- [A lost delete with an old version did not stall a link](old-delete-escapes-lost-delete-check.md)
 - [Retries that were 33 to 36 writes old got 200 around a failover (no bug found)](old-retry-after-failover.md)
 - [Old rows in a link's last batch stalled its backfill](old-rows-stall-backfill.md)
 - [`status` did not show the loss of a partition whose stream was old or empty](old-stream-hides-possible-loss.md)
@@ -236,6 +253,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [After the promotion of a half-rewound cluster, loads and links skipped missing rows](promotion-during-rewind.md)
 - [A server with a wrong provisional time failed a load](provisional-time-fails-load.md)
 - [`queryAll` read its later pages with the caller's array](query-all-keeps-callers-key.md)
+- [Why one random seed in 1,200 failed](random-seed-failures.md)
 - [A backlog of reads exhausted the heap](read-backlog-exhausts-heap.md)
 - [A read never completed once the client's heap was full](read-hangs-after-client-heap-exhaustion.md)
 - [A restarted server was ready while it was far behind](ready-while-behind.md)
@@ -293,6 +311,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [After a restore of the role store, a stopped cluster had no quorum on intact disks](role-store-restore-distrusts-stopped-cluster.md)
 - [After a restore of the role store, one old disk lost acknowledged writes](role-store-restore-trusts-old-disk.md)
 - [A blob value kept servers from starting](row-value-blocks-log-recovery.md)
+- [A recovery kept rows that were in no log](rows-ahead-of-the-log.md)
 - [`safe-to-stop` passed for a draining server that a partition needed](safe-to-stop-ignores-draining-voter.md)
 - [Salvaged rows from the future replaced later writes](salvage-keeps-future-versions.md)
 - [A load of a salvage file hung after a failover](salvage-load-hangs-after-failover.md)
@@ -341,11 +360,10 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [The replays of two reports put a load's earlier chunk over its later one](two-replays-restore-earlier-chunk.md)
 - [A member served a role record that was never committed](uncommitted-role-record.md)
 - [New clients were refused while the time was unconfirmed](unconfirmed-time-refuses-new-clients.md)
-- [Two simulator seeds that fail (open)](undiagnosed-seeds.md)
 - [A draining leader admitted no replica while a link was paused](unplaced-leader-admits-no-replica.md)
 - [Damage in blocks that nothing read was never repaired](unread-damage-is-never-found.md)
 - [`node add` made a server that had never run a grantor](unstarted-server-becomes-grantor.md)
-- [A time that no clock supported lasted, and stalled a load (open)](unsupported-time-stalls-load.md)
+- [A time that no clock supported lasted, and stalled a load](unsupported-time-stalls-load.md)
 - [Two alerts, an advice, the tarball and the tracker misled operators](untrue-alerts-and-advice.md)
 - [`UNTRUSTED_DISK` returned for a moment after the disk was admitted](untrusted-disk-flaps.md)
 - [A server was up before its replaced replica had exported](up-before-export.md)

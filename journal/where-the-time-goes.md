@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+This is the table from before gateways. [The later one](full-size-gateways.md) has the same job.
+
 **The job.** Commit `8c46db7` on 131 virtual machines: 40 + 40 servers of 6 cores with 1,024 partitions, a third cluster of 4, three role store members,
 4,000 clients on 40 machines of 4 cores, and 4 machines for loads and the link. TLS, default settings, 70 ms between sites. The full load is 600,000 single-row writes,
 200,000 bulk rows, 100,000 inbound rows and 60,000 look-ups a second; [sizing](../docs/sizing.md#40--40-servers-and-4000-clients) has the commands.
