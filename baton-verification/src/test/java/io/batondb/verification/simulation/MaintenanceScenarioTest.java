@@ -372,7 +372,8 @@ class MaintenanceScenarioTest {
 
   @SeededTest
   void rebuildThatOutlastsTheLogConverges(long seed) {
-    startSimulation(seed, 1, 2 * SMALL_BUDGET_BYTES, 15_000);
+    // The load must exceed the budget during the first snapshot.
+    startSimulation(seed, 1, SMALL_BUDGET_BYTES, 15_000);
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(10));
     pages.clear();
