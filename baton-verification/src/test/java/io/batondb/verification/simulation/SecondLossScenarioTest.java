@@ -138,6 +138,8 @@ class SecondLossScenarioTest {
     simulation.runFor(SETTLE_TIME);
     var _ = simulation.getOperator().startFailover(true);
     simulation.runUntil("west was promoted", () -> pair.getRoles().epoch() == 2);
+    // A transaction that is sent into the cut could otherwise commit, and record the report.
+    Scheduler.Cancellable noLateCommits = pair.getRoleStore().preventLateCommits();
     Scheduler.Cancellable cut =
         simulation
             .getNetwork()
@@ -153,6 +155,7 @@ class SecondLossScenarioTest {
                 .allMatch(log -> log.getHead().role().epoch() == 2));
     pair.getServers(WEST).forEach(SimulatedServer::cutPower);
     simulation.runFor(Duration.ofSeconds(20));
+    noLateCommits.cancel();
     cut.cancel();
     simulation.runFor(SETTLE_TIME);
     assertThat(pair.getLossReports()).isEmpty();

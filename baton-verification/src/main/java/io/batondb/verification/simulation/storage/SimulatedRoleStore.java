@@ -38,6 +38,7 @@ public final class SimulatedRoleStore {
   private final Map<String, RoleStore.Document> erasedDocumentsByPath = new HashMap<>();
   private int instabilityCount;
   private int discardCount;
+  private boolean lateCommitsPrevented;
   private int eraseCount;
 
   public SimulatedRoleStore(Network network, Machine machine) {
@@ -102,7 +103,7 @@ public final class SimulatedRoleStore {
         .schedule(
             delay,
             () -> {
-              if (discardCount == expectedDiscardCount) {
+              if (discardCount == expectedDiscardCount && !lateCommitsPrevented) {
                 applyTransaction(operations);
               }
             });
@@ -111,6 +112,15 @@ public final class SimulatedRoleStore {
   /** Decides that no transaction whose outcome is still open commits. */
   public void discardLateTransactions() {
     discardCount++;
+  }
+
+  /** Like {@link #discardLateTransactions}, for all until the result is cancelled. */
+  public Scheduler.Cancellable preventLateCommits() {
+    lateCommitsPrevented = true;
+    return () -> {
+      discardLateTransactions();
+      lateCommitsPrevented = false;
+    };
   }
 
   /** Loses all documents, and the notifications and transactions that are pending. */
