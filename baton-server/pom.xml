@@ -98,7 +98,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <batondb.forkNumber>${surefire.forkNumber}</batondb.forkNumber>
+            <!-- Maven drops a value that is only a reference to an undefined property. -->
+            <batondb.forkNumber>+${surefire.forkNumber}</batondb.forkNumber>
             <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>
           </systemPropertyVariables>
         </configuration>

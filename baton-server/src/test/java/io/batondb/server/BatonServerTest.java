@@ -12,6 +12,7 @@ import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.ServerConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,18 +87,27 @@ class BatonServerTest {
   }
 
   @Test
-  void storeThatFailsOnAFullDiskIsReopened() throws IOException {
+  void storeThatFailsOnAFullDiskIsReopened() {
     startPair("east-1");
     writeRows("before");
-    Path currentFile = pair.getServerConfig("east-1").dataDirectory().resolve("rows/CURRENT");
-    Path manifest = currentFile.resolveSibling(Files.readString(currentFile).trim());
+    Path manifest = pair.getServerConfig("east-1").dataDirectory().resolve("rows/manifest");
+    int openCount = readOpenCount(manifest);
 
     pair.getServer("east-1").handleFailure(new IOException("fsync: No space left on device"));
 
     assertThat(pair.getFatalErrors()).isEmpty();
-    Conditions.waitUntil("the row store was reopened", () -> Files.notExists(manifest));
+    Conditions.waitUntil("the row store was reopened", () -> readOpenCount(manifest) > openCount);
     writeRows("after");
     assertAllRowsReadable();
+  }
+
+  /** Returns the manifest's second field, which follows the format version. */
+  private static int readOpenCount(Path manifest) {
+    try {
+      return ByteBuffer.wrap(Files.readAllBytes(manifest)).getInt(Integer.BYTES);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
