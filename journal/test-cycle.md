@@ -40,3 +40,23 @@ At a load average above 200, the first parallel run failed a test with a short r
 | one deployment for several classes | Many tests kill servers or change roles, so they would depend on their order. |
 | a module for the simulator | `PartBoundaryTest` holds its boundary, and a pattern selects its tests. |
 | static analysis beside the tests | It needs a second copy of the tree, and gains about a minute. |
+
+## A short run, and suites side by side
+
+**Problem.** `.ci/run` had grown to 26 minutes, and `mvn verify` ran all of it, so no change could be checked quickly. The aims were a run of five minutes, and 15 for everything.
+
+| change | evidence |
+| --- | --- |
+| `mvn verify` is the short run: unit tests, each scenario at one seed, 200 random simulations and three process tests. | |
+| Static analysis is a profile, and its compiler runs on C1. | A build with Error Prone took 4.7 minutes and 19 of CPU time, against 37 s for the launcher's build without tests. C1's own gain was not measured. |
+| A module's unit tests run in one JVM per 8 cores. | Every later module waited for the storage and server tests. |
+| The simulator, static analysis and the models run at idle priority, beside the short run and then the process tests. | The earlier attempt starved servers because it had no priorities. |
+| The simulator's scenarios use every core. | They had the limit of deployments, 8 threads. All simulator tests now take 5.6 minutes by themselves, of which 2.7 are the 2,048 random seeds. |
+
+No test, limit, timing or seed count has changed for this.
+
+**Result: about 20 minutes, so the aim is missed.** The machine is the limit, not the order: its 32 cores were over 90% busy during the process tests, and the suites at idle priority
+ended with them. Each process test starts a deployment of over ten JVMs. `RollingUpgradeProcessTest`, which is new, takes 12 minutes by itself.
+Class data sharing for the tests' JVMs, which needs jars instead of class directories, and one test for each upgrade procedure were not tried.
+
+**What failed.** Maven drops a system property whose whole value is `${surefire.forkNumber}`, so parallel JVMs shared one range of ports.
