@@ -16,6 +16,7 @@
   <modules>
     <module>baton-protocol</module>
     <module>baton-client</module>
+    <module>baton-cql</module>
     <module>baton-raft</module>
     <module>baton-core</module>
     <module>baton-format</module>
@@ -182,6 +183,23 @@
         <groupId>org.xerial.snappy</groupId>
         <artifactId>snappy-java</artifactId>
         <version>1.1.10.7</version>
+      </dependency>
+      <dependency>
+        <groupId>com.datastax.oss</groupId>
+        <artifactId>native-protocol</artifactId>
+        <version>1.5.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.cassandra</groupId>
+        <artifactId>java-driver-core</artifactId>
+        <version>4.19.4</version>
+        <exclusions>
+          <!-- Its version is too old for Jackson 3, which brings a compatible one. -->
+          <exclusion>
+            <groupId>com.fasterxml.jackson.core</groupId>
+            <artifactId>jackson-annotations</artifactId>
+          </exclusion>
+        </exclusions>
       </dependency>
       <dependency>
         <groupId>site.ycsb</groupId>

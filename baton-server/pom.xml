@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.batondb</groupId>
-      <artifactId>baton-client</artifactId>
+      <artifactId>baton-cql</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

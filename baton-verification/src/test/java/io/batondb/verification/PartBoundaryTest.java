@@ -24,6 +24,7 @@ class PartBoundaryTest {
     TRANSPORT,
     PRODUCER,
     CLIENT,
+    CQL,
     FORMAT,
     RAFT,
     STORAGE_PORTS,
@@ -45,6 +46,7 @@ class PartBoundaryTest {
         case TRANSPORT -> List.of("transport..");
         case PRODUCER -> List.of("producer..");
         case CLIENT -> List.of("client..");
+        case CQL -> List.of("cql..");
         case FORMAT -> List.of("format..");
         case RAFT -> List.of("raft..");
         case STORAGE_PORTS -> List.of("core.port");
@@ -67,6 +69,7 @@ class PartBoundaryTest {
         case WIRE, FORMAT -> Set.of(MODEL);
         case TRANSPORT, PRODUCER -> Set.of(MODEL, WIRE);
         case CLIENT -> Set.of(MODEL, WIRE, TRANSPORT, PRODUCER);
+        case CQL -> EnumSet.range(MODEL, CLIENT);
         case STORAGE_PORTS -> Set.of(MODEL, RAFT);
         case PEER_MESSAGES -> Set.of(MODEL, WIRE, RAFT);
         case COMMON -> Set.of(MODEL, WIRE, RAFT, PEER_MESSAGES);
