@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A value in a statement. */
 public sealed interface Term {
-  Literal NULL = new Literal(Kind.NULL, "null");
-
   /** The lexical class of a literal. */
   enum Kind {
     STRING,
