@@ -17,9 +17,13 @@ import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -70,6 +74,42 @@ final class StatusScenarioTest {
     assertThat(StatusCheck.countWritablePartitions(east.getFirst())).isZero();
     east.forEach(SimulatedServer::start);
     waitUntilHealthy();
+  }
+
+  /** The polls follow each other without a gap, from servers of both clusters. */
+  @SeededTest
+  void leadershipsThatReturnToAServerBlockNothing(long seed) {
+    startSimulation(seed);
+    for (SimulatedServer restarted : List.of(east.getLast(), west.getLast(), east.get(1))) {
+      restarted.kill();
+      simulation.runFor(Duration.ofSeconds(3));
+      restarted.start();
+      var statuses = new ArrayList<PairStatus>();
+      for (int step = 0; step < 2000; step++) {
+        for (SimulatedServer observer : List.of(east.getFirst(), west.getFirst())) {
+          Objects.requireNonNull(observer.getMachine().findProcess())
+              .execute(() ->
+                  StatusCheck.getNode(observer)
+                      .collectMetrics(metrics -> statuses.add(metrics.orElseThrow().status())));
+        }
+        simulation.runFor(Duration.ofMillis(5));
+      }
+
+      String name = restarted.getInfo().name();
+      Function<PairStatus, Stream<PairStatus.ServerStatus>> streamServers =
+          status ->
+              status.clusters().values().stream().flatMap(cluster -> cluster.servers().stream());
+      assertThat(streamServers.apply(statuses.getLast()))
+          .anyMatch(server -> server.name().equals(name) && server.leaderCount() > 0);
+      assertThat(
+              statuses.stream()
+                  .flatMap(streamServers)
+                  .filter(server -> !server.name().equals(name) && !server.ready()))
+          .isEmpty();
+      assertThat(statuses.stream().map(PairStatus::readiness).distinct())
+          .allMatch(readiness ->
+              readiness.writes() == Verdict.READY && readiness.switchover() == Verdict.READY);
+    }
   }
 
   @SeededTest

@@ -4,11 +4,13 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.PeerPoll;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -16,15 +18,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a {@link PairStatus} from all servers that are alive. Callers that arrive during a round
- * share the next one.
+ * share the next one. The replicas of {@link MovingLeaders} are polled again first.
  */
 public final class StatusCollector {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   static final int MIN_BACKGROUND_PARTITION_COUNT = 256;
 
+  /** An election, and a round trip in which the new leader learns the Standby's position. */
+  private static final Duration REPEAT_DELAY = Duration.ofMillis(120);
+
+  private static final int MAX_REPEAT_COUNT = 3;
+
   private final ControlContext context;
   private final PeerPoll<PeerMessage.Report, Evaluation> poll;
   private final PeerPoll<PeerMessage.Report, Evaluation> clusterPoll;
+  private final PeerPoll<PeerMessage.Report, Map<Integer, PeerMessage.Report>> repeatPoll;
+
+  /** The servers for which each evaluation waits in {@link #repeatPoll}. */
+  private final List<Set<Integer>> repeatedServerIds = new ArrayList<>();
 
   /** The reports of one poll, and their evaluation. */
   public record Round(PairObservation observation, PairStatus status) {}
@@ -34,6 +45,13 @@ public final class StatusCollector {
     this.context = context;
     poll = createPoll(_ -> true, createReport);
     clusterPoll = createPoll(server -> server.cluster().equals(context.getCluster()), createReport);
+    repeatPoll =
+        new PeerPoll<>(
+            context,
+            server -> repeatedServerIds.stream().anyMatch(ids -> ids.contains(server.id())),
+            PeerMessage.ReportRequest::new,
+            createReport,
+            reports -> reports);
   }
 
   private PeerPoll<PeerMessage.Report, Evaluation> createPoll(
@@ -47,7 +65,7 @@ public final class StatusCollector {
    * it runs on another thread.
    */
   private final class Evaluation {
-    private final PairObservation observation;
+    private final RoleRecord polledRoles = context.metadata().getRoles();
     private final List<Runnable> waiters = new ArrayList<>();
     private boolean finished;
 
@@ -55,30 +73,59 @@ public final class StatusCollector {
     private @Nullable Round round;
 
     Evaluation(Map<Integer, PeerMessage.Report> reports) {
-      observation =
+      evaluateReports(reports, 0);
+    }
+
+    private void evaluateReports(Map<Integer, PeerMessage.Report> reports, int repeatCount) {
+      PairObservation observation =
           PairObservation.fromMetadata(context.metadata(), context.getTimeMillis(), reports);
-      if (observation.topology().partitionCount() < MIN_BACKGROUND_PARTITION_COUNT) {
-        round = new Round(observation, PairEvaluation.evaluateStatus(observation));
-        finished = true;
+      // Nothing delays a role change once it has stopped the writes.
+      Set<Integer> serverIds =
+          repeatCount < MAX_REPEAT_COUNT && polledRoles.getActive() != null
+              ? MovingLeaders.findReplicaServerIds(observation)
+              : Set.of();
+      if (!observation.roles().equals(polledRoles)) {
+        finish(null);
+      } else if (!serverIds.isEmpty()) {
+        context
+            .scheduler()
+            .schedule(REPEAT_DELAY, () -> repeatPoll(serverIds, reports, repeatCount));
+      } else if (observation.topology().partitionCount() < MIN_BACKGROUND_PARTITION_COUNT) {
+        finish(new Round(observation, PairEvaluation.evaluateStatus(observation)));
       } else {
         context
             .scheduler()
             .computeInBackground(
-                () -> PairEvaluation.evaluateStatus(observation), this::finishEvaluation);
+                () -> PairEvaluation.evaluateStatus(observation),
+                status -> finish(createRound(observation, status)));
       }
     }
 
+    private void repeatPoll(
+        Set<Integer> serverIds, Map<Integer, PeerMessage.Report> reports, int repeatCount) {
+      repeatedServerIds.add(serverIds);
+      repeatPoll.collectResult(laterReports -> {
+        repeatedServerIds.remove(serverIds);
+        evaluateReports(MovingLeaders.mergeReports(reports, laterReports), repeatCount + 1);
+      });
+    }
+
     /** A caller may rely on the status being derived from the server's present documents. */
-    private void finishEvaluation(PairStatus status) {
+    private @Nullable Round createRound(PairObservation observation, PairStatus status) {
       PairObservation current =
           PairObservation.fromMetadata(
               context.metadata(), observation.timeMillis(), observation.reports());
       if (current.equals(observation)) {
-        round = new Round(observation, status);
-      } else if (current.roles().equals(observation.roles())
-          && current.topology().equals(observation.topology())) {
-        round = new Round(current, PairEvaluation.evaluateStatus(current));
+        return new Round(observation, status);
       }
+      return current.roles().equals(observation.roles())
+              && current.topology().equals(observation.topology())
+          ? new Round(current, PairEvaluation.evaluateStatus(current))
+          : null;
+    }
+
+    private void finish(@Nullable Round result) {
+      round = result;
       finished = true;
       waiters.forEach(Runnable::run);
     }
@@ -135,5 +182,6 @@ public final class StatusCollector {
     context.grantors().recordHeartbeatAge(serverId, report.heartbeatAge());
     poll.receiveResponse(serverId, report.requestId(), report);
     clusterPoll.receiveResponse(serverId, report.requestId(), report);
+    repeatPoll.receiveResponse(serverId, report.requestId(), report);
   }
 }

@@ -9,6 +9,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.ElectionCause;
 import io.batondb.raft.LagTracker;
 import io.batondb.raft.RaftNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ public final class ReplicaHealth {
   /** A replica with more committed entries left to apply answers no reads. */
   private static final int MAX_READABLE_APPLY_LAG = 1000;
 
+  /** A replica that has kept up stays caught up for this long without a current leader. */
+  private static final long MAX_ELECTION_NANOS = Duration.ofMillis(500).toNanos();
+
   private final Scheduler scheduler;
   private final RaftNode raft;
   private final AppliedLog log;
@@ -26,6 +30,7 @@ public final class ReplicaHealth {
   private final ApplyMonitor applyMonitor;
   private final WritePath writePath;
   private final LagTracker lagTracker = new LagTracker();
+  private long lastLeaderNanos;
 
   ReplicaHealth(
       Scheduler scheduler,
@@ -46,7 +51,8 @@ public final class ReplicaHealth {
 
   /** Runs on every tick. */
   void recordProgress() {
-    if (raft.getLeaderId() != 0 && log.hasAppliedCurrentTerm()) {
+    if (hasCurrentLeader()) {
+      lastLeaderNanos = scheduler.getNanoTime();
       lagTracker.recordProgress(
           Math.min(log.getAppliedIndex(), raft.getDurableIndex()),
           raft.getLeaderCommitIndex(),
@@ -63,7 +69,11 @@ public final class ReplicaHealth {
       return false;
     }
     boolean needed = members.isPlaced() || (members.isVoter() && raft.getLeaderId() != 0);
-    return !needed || (allowsLeaderships() && lagTracker.isKeepingUp(scheduler.getNanoTime()));
+    long nowNanos = scheduler.getNanoTime();
+    boolean hasRecentLeader = hasCurrentLeader() || nowNanos - lastLeaderNanos < MAX_ELECTION_NANOS;
+    return !needed
+        || (lagTracker.isKeepingUp(nowNanos)
+            && (!members.isPlaced() || (hasRecentLeader && isApplying())));
   }
 
   /**
@@ -72,12 +82,15 @@ public final class ReplicaHealth {
    * partitions.
    */
   public boolean allowsLeaderships() {
-    return !members.isPlaced()
-        || (raft.getLeaderId() != 0
-            && log.hasAppliedCurrentTerm()
-            && isReadable()
-            && !applyMonitor.isStalled()
-            && !members.hasPredecessor());
+    return !members.isPlaced() || (hasCurrentLeader() && isApplying());
+  }
+
+  private boolean hasCurrentLeader() {
+    return raft.getLeaderId() != 0 && log.hasAppliedCurrentTerm();
+  }
+
+  private boolean isApplying() {
+    return isReadable() && !applyMonitor.isStalled() && !members.hasPredecessor();
   }
 
   /** Returns the server of the replica's leader, or 0 if it knows of none. */
