@@ -81,9 +81,9 @@ public final class ClientCore {
     reservePageBytes = byteCount -> {};
   }
 
-  private ClientCore(ClientCore source, LongConsumer reservePageBytes) {
+  private ClientCore(ClientCore source, Duration timeout, LongConsumer reservePageBytes) {
     router = source.router;
-    timeout = source.timeout;
+    this.timeout = timeout;
     tables = source.tables;
     invalidRowResolver = source.invalidRowResolver;
     losses = source.losses;
@@ -98,7 +98,12 @@ public final class ClientCore {
    * they keep or decode them. A {@link BatonException} from it fails the read.
    */
   public ClientCore withPageBudget(LongConsumer reserveBytes) {
-    return new ClientCore(this, reserveBytes);
+    return new ClientCore(this, timeout, reserveBytes);
+  }
+
+  /** Returns a view of this client whose operations each retry for {@code otherTimeout}. */
+  public ClientCore withTimeout(Duration otherTimeout) {
+    return new ClientCore(this, otherTimeout, reservePageBytes);
   }
 
   public CompletableFuture<Receipt> put(String table, Map<String, ?> row) {

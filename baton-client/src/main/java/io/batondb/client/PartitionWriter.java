@@ -181,7 +181,7 @@ final class PartitionWriter {
         && first.write().tableId() == next.write().tableId()
         && first.write().catalogVersion() == next.write().catalogVersion()
         && first.write().requiredEpoch() == next.write().requiredEpoch()
-        && next.deadlineNanos() - first.deadlineNanos() <= MAX_DEADLINE_SPREAD_NANOS;
+        && Math.abs(next.deadlineNanos() - first.deadlineNanos()) <= MAX_DEADLINE_SPREAD_NANOS;
   }
 
   private static PartitionWrite combineRows(List<QueuedRow> rows) {

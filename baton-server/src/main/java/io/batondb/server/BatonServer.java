@@ -57,6 +57,9 @@ public final class BatonServer implements AutoCloseable {
     var security = TransportSecurity.create(config.tlsDirectory(), insecure);
     ListenAddresses.requireAllowed("address", config.address(), security);
     ListenAddresses.requireAllowed("httpAddress", config.httpAddress(), security);
+    if (config.cqlAddress() != null) {
+      ListenAddresses.requireAllowed("cqlAddress", config.cqlAddress(), security);
+    }
     try {
       var server = new BatonServer(config, security, onFatal);
       server.startInstance(null);

@@ -127,7 +127,8 @@ public final class NodeCommand {
                 options.cluster,
                 options.zone,
                 options.addresses.address,
-                options.addresses.httpAddress));
+                options.addresses.httpAddress,
+                options.addresses.cqlAddress));
     try (PairSession session = connection.openSession()) {
       Topology topology =
           session.call(

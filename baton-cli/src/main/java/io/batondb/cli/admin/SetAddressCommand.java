@@ -48,6 +48,13 @@ final class SetAddressCommand implements Callable<Integer> {
 
     @Option(names = "--http-address", required = true, paramLabel = "HOST:PORT")
     String httpAddress = "";
+
+    @Option(
+        names = "--cql-address",
+        paramLabel = "HOST:PORT",
+        description =
+            "Where Cassandra's drivers reach it. Without this, they are not told of the server.")
+    @Nullable String cqlAddress;
   }
 
   @Override
@@ -84,6 +91,9 @@ final class SetAddressCommand implements Callable<Integer> {
 
   private AdminRequest.SetServerAddress createRequest(boolean tls) {
     return new AdminRequest.SetServerAddress(
-        name, addresses.address, PairConfig.formatHttpUrl(addresses.httpAddress, tls));
+        name,
+        addresses.address,
+        PairConfig.formatHttpUrl(addresses.httpAddress, tls),
+        addresses.cqlAddress);
   }
 }

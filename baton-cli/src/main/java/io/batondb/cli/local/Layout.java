@@ -35,6 +35,9 @@ final class Layout {
 
   private static final String ROOT_PATH = "/baton";
 
+  /** Other systems bind only 127.0.0.1 by default. */
+  private static final boolean HAS_LOOPBACK_NETWORK = "Linux".equals(System.getProperty("os.name"));
+
   private final LocalSettings settings;
   private final List<PairConfig.Server> servers = new ArrayList<>();
   private final Map<Site, RoleStoreConfig.Member> pairMembers = new EnumMap<>(Site.class);
@@ -56,6 +59,7 @@ final class Layout {
             planLink(Site.EAST, Site.WEST),
             planLink(Site.EAST, Site.THIRD),
             planLink(Site.WEST, Site.THIRD));
+    allocateCqlAddresses();
     for (Site site : Site.values()) {
       getServers(site).forEach(server -> processes.add(planServer(site, server)));
     }
@@ -127,6 +131,30 @@ final class Layout {
     lastPort += totalCount;
   }
 
+  /**
+   * The drivers for Go and Node.js tell servers apart only by their IP addresses, and expect one
+   * port. These ports come last, so that the deployments of earlier releases keep their others.
+   */
+  private void allocateCqlAddresses() {
+    int firstPort = ++lastPort;
+    for (int index = 0; index < servers.size(); index++) {
+      PairConfig.Server server = servers.get(index);
+      String address =
+          HAS_LOOPBACK_NETWORK
+              ? "127.0.0." + (index + 1) + ":" + firstPort
+              : formatAddress(firstPort + index);
+      servers.set(
+          index,
+          new PairConfig.Server(
+              server.name(),
+              server.cluster(),
+              server.zone(),
+              server.address(),
+              server.httpAddress(),
+              address));
+    }
+  }
+
   private RoleStoreConfig.Member allocateMember(int id) {
     return new RoleStoreConfig.Member(
         id, formatAddress(++lastPort), formatAddress(++lastPort), formatAddress(++lastPort));
@@ -163,6 +191,7 @@ final class Layout {
                 createAccess(site),
                 getAddressMap(site),
                 null)
+            .withCqlAddress(server.cqlAddress())
             .withTlsDirectory(findTlsDirectory(server.name()));
     return new ProcessPlan(
         server.name(),

@@ -1,7 +1,9 @@
 package io.batondb.cli.local;
 
 import io.batondb.cli.certs.CertificateAuthority;
+import io.batondb.protocol.Address;
 import io.batondb.protocol.Permission;
+import io.batondb.server.config.ServerConfig;
 import io.batondb.transport.security.Grant;
 import io.batondb.transport.security.Identity;
 import java.io.IOException;
@@ -30,7 +32,7 @@ final class LocalCertificates {
     for (ProcessPlan process : layout.getProcesses()) {
       if (process.kind() != ProcessKind.LINK) {
         authority.issueCertificate(
-            new Identity(process.name(), listGrants(process), HOSTS), expiry);
+            new Identity(process.name(), listGrants(process), listHosts(process)), expiry);
       }
     }
     List<Grant> operatorGrants =
@@ -40,6 +42,15 @@ final class LocalCertificates {
                     .map(permission -> new Grant(pair, permission)))
             .toList();
     authority.issueCertificate(new Identity(OPERATOR, operatorGrants, List.of()), expiry);
+  }
+
+  private static List<String> listHosts(ProcessPlan process) {
+    return process.config() instanceof ServerConfig server && server.cqlAddress() != null
+        ? Stream.concat(
+                HOSTS.stream(), Stream.of(Address.parse("cqlAddress", server.cqlAddress()).host()))
+            .distinct()
+            .toList()
+        : HOSTS;
   }
 
   private static List<Grant> listGrants(ProcessPlan process) {

@@ -3,6 +3,7 @@ package io.batondb.cli.local;
 import io.batondb.cli.proxy.NetworkConditions;
 import io.batondb.cli.proxy.ProxyProcess;
 import io.batondb.protocol.Address;
+import io.batondb.protocol.BatonException;
 import io.batondb.server.command.StartException;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.ListenAddresses;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a local deployment. Its state is in its directory, so any command can control it.
@@ -77,13 +79,18 @@ final class LocalProcess {
   }
 
   void requireFreePorts() throws IOException {
-    for (int port : plan.ports()) {
+    var addresses = new ArrayList<Address>();
+    plan.ports().forEach(port -> addresses.add(new Address(Layout.HOST, port)));
+    if (plan.config() instanceof ServerConfig server && server.cqlAddress() != null) {
+      addresses.add(Address.parse("cqlAddress", server.cqlAddress()));
+    }
+    for (Address address : addresses) {
       try {
-        ListenAddresses.requireBindable(new Address(Layout.HOST, port));
+        ListenAddresses.requireBindable(address);
       } catch (BindException exception) {
         throw new IOException(
             "%s cannot listen on port %d: %s; stop the process that uses it, or create the deployment with another --base-port"
-                .formatted(getName(), port, exception.getMessage()),
+                .formatted(getName(), address.port(), exception.getMessage()),
             exception);
       }
     }
@@ -162,6 +169,7 @@ final class LocalProcess {
     }
   }
 
+  /** A server binds its CQL port, if it has one, before its HTTP port. */
   boolean isListening() {
     return plan.ports().stream()
         .limit(plan.kind() == ProcessKind.SERVER ? plan.ports().size() : 1)
@@ -199,6 +207,18 @@ final class LocalProcess {
     return settings;
   }
 
+  /** Reads the file, because an earlier release may have written it without this address. */
+  private @Nullable String findCqlAddress() {
+    try {
+      return plan.kind() == ProcessKind.SERVER
+          ? ConfigFiles.read(configFile, ServerConfig.class).cqlAddress()
+          : null;
+    } catch (BatonException _) {
+      // The server reports an unusable file when it starts.
+      return null;
+    }
+  }
+
   ProcessStatus getStatus() throws IOException {
     Optional<ProcessIdentity> identity = findRunning();
     String address =
@@ -218,6 +238,7 @@ final class LocalProcess {
         plan.config() instanceof ServerConfig server
             ? PairConfig.formatHttpUrl(server.httpAddress(), server.tlsDirectory() != null)
             : null,
+        findCqlAddress(),
         directory.resolve(Layout.DATA_DIRECTORY).toString(),
         logFile.toString(),
         Files.exists(linkSettingsFile) ? readLink() : null);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param address a server's binary protocol or a role store member's client address; null for a
  *     link
  * @param httpUrl null unless the process is a server
+ * @param cqlAddress null unless the process is a server with CQL
  * @param link null unless the process is a link
  */
 public record ProcessStatus(
@@ -23,6 +24,7 @@ public record ProcessStatus(
     boolean paused,
     @Nullable String address,
     @Nullable String httpUrl,
+    @Nullable String cqlAddress,
     String dataDirectory,
     String logFile,
     @Nullable NetworkConditions link) {}

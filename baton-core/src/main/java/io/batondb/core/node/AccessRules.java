@@ -103,6 +103,8 @@ final class AccessRules {
           AdminRequest.AddColumn _,
           AdminRequest.DropTable _,
           AdminRequest.SetTtl _,
+          AdminRequest.CreateKeyspace _,
+          AdminRequest.DropKeyspace _,
           AdminRequest.PurgeTable _,
           AdminRequest.UndropTable _,
           AdminRequest.CreateLink _,

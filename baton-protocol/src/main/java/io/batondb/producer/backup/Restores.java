@@ -19,6 +19,7 @@ import io.batondb.protocol.message.BackupRequest.TaskStatus;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.TimeRange;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.QualifiedName;
 import io.batondb.protocol.schema.Table;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * complete. The same restore, run again, continues in the same staging tables.
  */
 public final class Restores {
-  private static final String STAGING_PREFIX = "restoring.";
+  private static final String STAGING_PREFIX = QualifiedName.STAGING_KEYSPACE + ".";
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(100);
 
   /** The agreed times of two servers differ by no more. */

@@ -101,15 +101,21 @@ public sealed interface AdminRequest extends Message {
   /** Returns the {@link Catalog} with the table. CONFLICT if it exists with another schema. */
   record CreateTable(String name, TableSchema schema) implements Change, Action {}
 
+  /** Returns the {@link Catalog} with the keyspace. */
+  record CreateKeyspace(String name) implements Change, Action {}
+
+  /** Returns the {@link Catalog} without the keyspace. CONFLICT if that has a table. */
+  record DropKeyspace(String name) implements Change, Action {}
+
   /** Returns the {@link Catalog} with the column. CONFLICT if it exists with another type. */
-  record AddColumn(int tableId, Column column) implements Change {}
+  record AddColumn(int tableId, Column column) implements Change, Action {}
 
   /**
    * Returns the {@link Catalog} without the table.
    *
    * @param keepMillis how long {@link UndropTable} can restore it. With 0, it is purged.
    */
-  record DropTable(int tableId, long keepMillis) implements Change {
+  record DropTable(int tableId, long keepMillis) implements Change, Action {
     /** Creates a request that purges the table. */
     public DropTable(int tableId) {
       this(tableId, 0);
@@ -332,7 +338,8 @@ public sealed interface AdminRequest extends Message {
   record RemoveServer(String name, boolean poweredOff) implements Change {}
 
   /** Returns the {@link Topology} in which the server {@code name} has these addresses. */
-  record SetServerAddress(String name, String address, String httpUrl) implements Change {}
+  record SetServerAddress(String name, String address, String httpUrl, @Nullable String cqlAddress)
+      implements Change {}
 
   /** Returns the server's copy of the {@link InboundLinks} that start at this cluster. */
   record GetLinks() implements Query {}

@@ -13,6 +13,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     read or write for them.
  * @param backup null unless a backup is running
  * @param lastBackupLocation that of the running backup, or else of the last one
+ * @param keyspaces those that CQL has created; see {@link #listKeyspaces}
  */
 public record Catalog(
     String pairId,
@@ -34,18 +37,29 @@ public record Catalog(
     int featureLevel,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Table> droppedTables,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupSettings backup,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupLocation lastBackupLocation)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupLocation lastBackupLocation,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keyspaces)
     implements PairDocument {
   public Catalog {
     tables = Unmodifiable.copyList(tables);
     droppedTables = droppedTables == null ? List.of() : Unmodifiable.copyList(droppedTables);
+    keyspaces = keyspaces == null ? List.of() : Unmodifiable.copyList(keyspaces);
     // The documents of releases up to 39e52b9 have no level.
     featureLevel = Math.max(featureLevel, Feature.BASE.level());
   }
 
   /** Creates a catalog of the first feature level. */
   public Catalog(String pairId, long version, int nextTableId, List<Table> tables) {
-    this(pairId, version, nextTableId, tables, Feature.BASE.level(), List.of(), null, null);
+    this(
+        pairId,
+        version,
+        nextTableId,
+        tables,
+        Feature.BASE.level(),
+        List.of(),
+        null,
+        null,
+        List.of());
   }
 
   /** Creates a catalog of live and dropped tables. */
@@ -56,7 +70,8 @@ public record Catalog(
       Collection<Table> allTables,
       int featureLevel,
       @Nullable BackupSettings backup,
-      @Nullable BackupLocation lastBackupLocation) {
+      @Nullable BackupLocation lastBackupLocation,
+      List<String> keyspaces) {
     return new Catalog(
         pairId,
         version,
@@ -65,7 +80,16 @@ public record Catalog(
         featureLevel,
         allTables.stream().filter(table -> table.drop() != null).toList(),
         backup,
-        lastBackupLocation);
+        lastBackupLocation,
+        keyspaces);
+  }
+
+  /** Returns the created keyspaces, the default one, and those that the names of tables imply. */
+  public SortedSet<String> listKeyspaces() {
+    var names = new TreeSet<>(keyspaces);
+    names.add(QualifiedName.DEFAULT_KEYSPACE);
+    tables.forEach(table -> names.add(QualifiedName.fromCatalogName(table.name()).keyspace()));
+    return names;
   }
 
   /** Returns the live and the dropped tables. */
@@ -88,7 +112,15 @@ public record Catalog(
   /** Returns the next version, at {@code level}. */
   public Catalog withFeatureLevel(int level) {
     return new Catalog(
-        pairId, version + 1, nextTableId, tables, level, droppedTables, backup, lastBackupLocation);
+        pairId,
+        version + 1,
+        nextTableId,
+        tables,
+        level,
+        droppedTables,
+        backup,
+        lastBackupLocation,
+        keyspaces);
   }
 
   public @Nullable Table findTable(String name) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdTables also those with another change than a new column
  * @param droppedTableIds those of the purged tables
+ * @param keyspaces all of {@link Catalog#keyspaces}
  */
 public record CatalogDelta(
     String pairId,
@@ -27,8 +28,13 @@ public record CatalogDelta(
     List<Integer> droppedTableIds,
     int featureLevel,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupSettings backup,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupLocation lastBackupLocation)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupLocation lastBackupLocation,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> keyspaces)
     implements PairDocument {
+
+  public CatalogDelta {
+    keyspaces = keyspaces == null ? List.of() : keyspaces;
+  }
 
   /** The columns of a table from {@code firstIndex} on. */
   public record AddedColumns(int tableId, int firstIndex, List<Column> columns) {
@@ -75,7 +81,8 @@ public record CatalogDelta(
         droppedTableIds,
         next.featureLevel(),
         next.backup(),
-        next.lastBackupLocation());
+        next.lastBackupLocation(),
+        next.keyspaces());
   }
 
   public boolean appliesTo(long catalogVersion) {
@@ -90,7 +97,14 @@ public record CatalogDelta(
     addedColumns.forEach(
         added -> tables.computeIfPresent(added.tableId(), (id, table) -> added.applyTo(table)));
     return Catalog.ofAllTables(
-        pairId, version, nextTableId, tables.values(), featureLevel, backup, lastBackupLocation);
+        pairId,
+        version,
+        nextTableId,
+        tables.values(),
+        featureLevel,
+        backup,
+        lastBackupLocation,
+        keyspaces);
   }
 
   private static Map<Integer, Table> indexTables(Catalog catalog) {

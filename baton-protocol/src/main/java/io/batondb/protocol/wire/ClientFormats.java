@@ -165,6 +165,8 @@ final class ClientFormats {
         .addJson(85, AdminRequest.Attributed.class)
         .addJson(84, AdminRequest.PurgeTable.class)
         .addJson(69, AdminRequest.SetTtl.class)
+        .addJson(390, AdminRequest.CreateKeyspace.class)
+        .addJson(391, AdminRequest.DropKeyspace.class)
         .addJson(44, AdminRequest.GetStatus.class)
         .addJson(250, AdminRequest.GetPerformance.class)
         .addJson(251, PairPerformance.class)

@@ -4,6 +4,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ public record PairConfig(
     ConfigChecks.requireName("active", "active cluster", active);
     ConfigChecks.requirePresent("roleStore", roleStore);
     servers = ConfigChecks.copyNonEmpty("servers", servers);
+    ConfigChecks.requireDistinct(
+        "cqlAddress", servers.stream().map(Server::cqlAddress).filter(Objects::nonNull));
     addressMap = ConfigChecks.copyAddressMap(addressMap);
   }
 
@@ -57,19 +60,40 @@ public record PairConfig(
    * One server, with the addresses under which the others reach it.
    *
    * @param zone the failure domain; null to treat the server as its own
+   * @param cqlAddress null for a server without CQL
    */
   public record Server(
-      String name, String cluster, @Nullable String zone, String address, String httpAddress) {
+      String name,
+      String cluster,
+      @Nullable String zone,
+      String address,
+      String httpAddress,
+      @Nullable String cqlAddress) {
     public Server {
       ConfigChecks.requireName("name", "server", name);
       ConfigChecks.requireName("cluster", "cluster", cluster);
       ConfigChecks.requireAddress("address", address);
       ConfigChecks.requireAddress("httpAddress", httpAddress);
+      if (cqlAddress != null) {
+        ConfigChecks.requireAddress("cqlAddress", cqlAddress);
+      }
+    }
+
+    /** Creates a server without CQL. */
+    public Server(
+        String name, String cluster, @Nullable String zone, String address, String httpAddress) {
+      this(name, cluster, zone, address, httpAddress, null);
     }
 
     public ServerInfo createInfo(int id, boolean tls) {
       return new ServerInfo(
-          id, name, cluster, zone == null ? name : zone, address, formatHttpUrl(httpAddress, tls));
+          id,
+          name,
+          cluster,
+          zone == null ? name : zone,
+          address,
+          formatHttpUrl(httpAddress, tls),
+          cqlAddress);
     }
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the server's name in the pair's topology
  * @param address the {@code host:port} to bind for the binary protocol
  * @param httpAddress the {@code host:port} to bind for HTTP
+ * @param cqlAddress the {@code host:port} to bind for Cassandra's protocol; null for none
  * @param addressMap replaces the address of a server or role store member before it is dialed
  * @param ioThreads the number of event loops for client and stream connections: 0 to run them on
  *     the owner thread, or null to derive it from the core count
@@ -38,6 +39,7 @@ public record ServerConfig(
     String name,
     String address,
     String httpAddress,
+    @Nullable String cqlAddress,
     Path dataDirectory,
     RoleStoreAccess roleStore,
     Map<String, String> addressMap,
@@ -59,7 +61,10 @@ public record ServerConfig(
     ConfigChecks.requireName("name", "server", name);
     ConfigChecks.requireAddress("address", address);
     ConfigChecks.requireAddress("httpAddress", httpAddress);
-    ConfigChecks.requireDistinct("address", Stream.of(address, httpAddress));
+    if (cqlAddress != null) {
+      ConfigChecks.requireAddress("cqlAddress", cqlAddress);
+    }
+    ConfigChecks.requireDistinct("address", Stream.of(address, httpAddress, cqlAddress));
     ConfigChecks.requirePresent("dataDirectory", dataDirectory);
     ConfigChecks.requirePresent("roleStore", roleStore);
     addressMap = ConfigChecks.copyAddressMap(addressMap);
@@ -90,7 +95,7 @@ public record ServerConfig(
     }
   }
 
-  /** Creates a configuration without TLS, and with the default disk limits. */
+  /** Creates a configuration without TLS or CQL, and with the default disk limits. */
   public ServerConfig(
       String name,
       String address,
@@ -103,6 +108,7 @@ public record ServerConfig(
         name,
         address,
         httpAddress,
+        null,
         dataDirectory,
         roleStore,
         addressMap,
@@ -122,6 +128,7 @@ public record ServerConfig(
         name,
         address,
         httpAddress,
+        cqlAddress,
         dataDirectory,
         roleStore,
         addressMap,
@@ -130,6 +137,26 @@ public record ServerConfig(
         diskReserveBytes,
         rebuildDelaySeconds,
         directory,
+        anonymousMonitoring,
+        tombstoneGraceSeconds,
+        snapshotBytesPerSecond,
+        erasureSeconds);
+  }
+
+  public ServerConfig withCqlAddress(@Nullable String nextCqlAddress) {
+    return new ServerConfig(
+        name,
+        address,
+        httpAddress,
+        nextCqlAddress,
+        dataDirectory,
+        roleStore,
+        addressMap,
+        ioThreads,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelaySeconds,
+        tlsDirectory,
         anonymousMonitoring,
         tombstoneGraceSeconds,
         snapshotBytesPerSecond,

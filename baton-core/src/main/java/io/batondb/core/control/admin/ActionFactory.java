@@ -26,6 +26,8 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
           "inbound drop",
           "inbound pause",
           "inbound resume",
+          "keyspace create",
+          "keyspace drop",
           "loads cancel",
           "loss-report --erase",
           "node add",
@@ -52,6 +54,8 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
     return switch (change) {
       case AdminRequest.CreateTable create ->
           createAction("table create", create.name(), create.schema().describe());
+      case AdminRequest.CreateKeyspace create -> createAction("keyspace create", create.name(), "");
+      case AdminRequest.DropKeyspace drop -> createAction("keyspace drop", drop.name(), "");
       case AdminRequest.AddColumn add ->
           createAction(
               "table add-column", tableName, add.column().name() + ":" + add.column().type());
@@ -137,7 +141,7 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
                   || guarded.change() instanceof AdminRequest.AcceptTime
               ? describeChange(guarded.change(), "")
               : null;
-      case AdminRequest.StartTransition _, AdminRequest.CreateTable _ -> null;
+      case AdminRequest.StartTransition _, AdminRequest.Change _ -> null;
       case AdminRequest.AbortTransition abort -> createAction("abort", abort.transitionId(), "");
       case AdminRequest.ResolveFork fork -> createAction("recover fork", fork.keptCluster(), "");
       case AdminRequest.PromoteCluster promote ->

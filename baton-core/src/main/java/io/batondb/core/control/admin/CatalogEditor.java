@@ -9,6 +9,7 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.QualifiedName;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
@@ -20,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogEditor {
   private static final int MAX_TTL_CHANGE_COUNT = 256;
+  private static final int MAX_KEYSPACE_COUNT = 256;
 
   private final Catalog stored;
 
@@ -37,6 +41,7 @@ final class CatalogEditor {
   private final Map<Integer, Table> tablesById = new TreeMap<>();
 
   private final Map<String, Table> liveTablesByName = new HashMap<>();
+  private final SortedSet<String> keyspaces;
   private int nextTableId;
   private int editCount;
   private @Nullable BackupSettings backup;
@@ -48,6 +53,7 @@ final class CatalogEditor {
     this.stored = stored;
     nextTableId = stored.nextTableId();
     backup = stored.backup();
+    keyspaces = new TreeSet<>(stored.keyspaces());
     stored.listAllTables().forEach(table -> tablesById.put(table.id(), table));
     stored.tables().forEach(table -> liveTablesByName.put(table.name(), table));
   }
@@ -69,7 +75,8 @@ final class CatalogEditor {
             : backup.withTimes(
                 backup.startTimeMillis(),
                 selectCatalogTime(backup.catalogTimeMillis(), timeMillis)),
-        backup == null ? stored.lastBackupLocation() : backup.location());
+        backup == null ? stored.lastBackupLocation() : backup.location(),
+        List.copyOf(keyspaces));
   }
 
   /** The times of the versions never decrease, except after a time from the future. */
@@ -117,6 +124,30 @@ final class CatalogEditor {
     nextTableId++;
     while (tablesById.size() > maxTableCount) {
       purgeOldestDroppedTable();
+    }
+  }
+
+  void createKeyspace(String name) {
+    QualifiedName.validateKeyspace(name);
+    if (keyspaces.size() >= MAX_KEYSPACE_COUNT && !keyspaces.contains(name)) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "keyspace=%s would exceed the limit of %d keyspaces".formatted(name, MAX_KEYSPACE_COUNT));
+    }
+    if (keyspaces.add(name)) {
+      editCount++;
+    }
+  }
+
+  void dropKeyspace(String name) {
+    QualifiedName.validateKeyspace(name);
+    for (String table : liveTablesByName.keySet()) {
+      if (QualifiedName.fromCatalogName(table).keyspace().equals(name)) {
+        throw BatonException.conflict("keyspace=%s still has table=%s", name, table);
+      }
+    }
+    if (keyspaces.remove(name)) {
+      editCount++;
     }
   }
 

@@ -151,6 +151,8 @@ final class ChangeGuard {
       case AdminRequest.SetTtl set -> "table/" + getTableName(batch, set.tableId());
       case AdminRequest.UndropTable undrop -> "table/" + getTableName(batch, undrop.tableId());
       case AdminRequest.FinishRestore finish -> "table/" + finish.name();
+      case AdminRequest.CreateKeyspace create -> "keyspace/" + create.name();
+      case AdminRequest.DropKeyspace drop -> "keyspace/" + drop.name();
       case AdminRequest.SetBackup _ -> "backup";
       case AdminRequest.CreateLink create -> "link/" + create.link().name();
       case AdminRequest.UpdateLink change -> "link/" + change.name();

@@ -62,6 +62,10 @@ final class ChangeRequest {
                       create.schema(),
                       update.get(Documents.ROLES, RoleRecord.class).epoch(),
                       TableLimit.getMaxTableCount(context)));
+      case AdminRequest.CreateKeyspace create ->
+          changeCatalog(responder, (editor, _) -> editor.createKeyspace(create.name()));
+      case AdminRequest.DropKeyspace drop ->
+          changeCatalog(responder, (editor, _) -> editor.dropKeyspace(drop.name()));
       case AdminRequest.AddColumn add ->
           changeCatalog(responder, (editor, _) -> editor.addColumn(add.tableId(), add.column()));
       case AdminRequest.DropTable drop ->

@@ -83,7 +83,15 @@ public final class Documents {
             CATALOG,
             0,
             new Catalog(
-                pairId, 1, 1, List.of(), Release.CURRENT.maxLevel(), List.of(), null, null)),
+                pairId,
+                1,
+                1,
+                List.of(),
+                Release.CURRENT.maxLevel(),
+                List.of(),
+                null,
+                null,
+                List.of())),
         put(LINKS, 0, new InboundLinks(pairId, 1, List.of(), List.of())),
         put(FORMAT, 0, DocumentFormat.CURRENT));
   }

@@ -58,7 +58,8 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
             catalog.featureLevel(),
             catalog.droppedTables(),
             catalog.backup(),
-            catalog.lastBackupLocation());
+            catalog.lastBackupLocation(),
+            catalog.keyspaces());
     return new CachedDocument(document.path(), next.version(), next).encode();
   }
 

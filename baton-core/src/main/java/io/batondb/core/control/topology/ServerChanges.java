@@ -42,6 +42,7 @@ public final class ServerChanges {
             other.name(), other.address(), other.zone(), other.cluster());
       }
     }
+    validateCqlAddress(topology, server);
     if (topology.servers().size() >= MAX_SERVER_COUNT) {
       throw new BatonException(
           ErrorCode.TOO_LARGE, "a pair has at most " + MAX_SERVER_COUNT + " servers");
@@ -51,6 +52,19 @@ public final class ServerChanges {
                 topology.servers().stream(), Stream.of(server.withId(topology.lastServerId() + 1)))
             .toList(),
         topology.drainingServerIds());
+  }
+
+  private static void validateCqlAddress(Topology topology, ServerInfo server) {
+    String address = server.cqlAddress();
+    if (address == null) {
+      return;
+    }
+    Address.parse("cqlAddress", address);
+    for (ServerInfo other : topology.servers()) {
+      if (!other.name().equals(server.name()) && address.equals(other.cqlAddress())) {
+        throw BatonException.conflict("server=%s has cqlAddress=%s", other.name(), address);
+      }
+    }
   }
 
   /** Keeps the server's id, and with it its replicas. */
@@ -64,7 +78,9 @@ public final class ServerChanges {
             server.cluster(),
             server.zone(),
             request.address(),
-            request.httpUrl());
+            request.httpUrl(),
+            request.cqlAddress());
+    validateCqlAddress(topology, moved);
     for (ServerInfo other : topology.servers()) {
       if (other.id() != server.id()
           && (other.address().equals(moved.address()) || other.httpUrl().equals(moved.httpUrl()))) {

@@ -372,7 +372,10 @@ public final class SimulatedPair {
           ServerChanges.setAddress(
               topology,
               new AdminRequest.SetServerAddress(
-                  info.name(), server.getMachine().getAddress(), info.httpUrl()));
+                  info.name(),
+                  server.getMachine().getAddress(),
+                  info.httpUrl(),
+                  info.cqlAddress()));
       if (!next.equals(topology)) {
         roleStore.applyTransaction(
             List.of(Documents.put(Documents.TOPOLOGY, topology.version(), next)));
