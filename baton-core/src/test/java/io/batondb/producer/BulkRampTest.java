@@ -57,13 +57,15 @@ class BulkRampTest {
   }
 
   @Test
-  void backlogIsSentAtTwiceTheUsualRateAndThenNothingIsLimited() {
+  void backlogStartsBelowTheUsualRateAndThenNothingIsLimited() {
     assertThat(offerWrites(2000)).isEqualTo(2000);
     switchOver(500);
 
     assertThat(offerWrites(50)).isZero();
-    assertThat(offerWrites(100)).isBetween(195, 220);
-    offerWrites(400);
+    assertThat(offerWrites(100)).isBetween(68, 78);
+    offerWrites(100);
+    assertThat(offerWrites(500)).isBetween(740, 760);
+    offerWrites(500);
     assertThat(sender.unsentCount).isZero();
 
     offerWrites(300);
@@ -77,9 +79,19 @@ class BulkRampTest {
     for (int round = 0; round < 5; round++) {
       switchOver(500);
       offerWrites(50);
-      assertThat(offerWrites(100)).isBetween(195, 220);
+      assertThat(offerWrites(100)).isBetween(68, 78);
       offerWrites(250);
     }
+  }
+
+  @Test
+  void onlyProbesAreSentDuringASwitchover() {
+    offerWrites(200);
+    ramp.setSwitchingOver(true);
+
+    assertThat(offerWrites(20)).isZero();
+    assertThat(offerWrites(200)).isBetween(7, 8);
+    assertThat(ramp.findRefusal()).isNotNull();
   }
 
   @Test

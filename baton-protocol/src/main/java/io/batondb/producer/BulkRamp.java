@@ -1,25 +1,41 @@
 package io.batondb.producer;
 
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the rate at which a router's loads and links work off the backlog of a switchover. At full
- * speed they would delay applications for longer than the pause has. The limit starts at twice
- * their rate from before, and grows. See journal/bulk-ramp.md.
+ * Keeps a router's loads and links out of a switchover, and limits the rate at which they work off
+ * its backlog. At full speed they would delay applications for longer than the pause has. See
+ * journal/bulk-ramp.md.
  */
 final class BulkRamp {
   /** The new leaders refuse loads and links for about this time. */
   private static final long START_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final double START_RATE_FACTOR = 2;
+  /**
+   * The leaders refuse every write during a switchover. One is still sent at this interval, because
+   * its response brings a role record whose push has failed.
+   */
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  // The limit, as a multiple of the usual rate, doubles each second from the first to the second.
+  private static final double START_RATE_FACTOR = 0.5;
+  private static final double CATCH_UP_RATE_FACTOR = 1.5;
+
+  private static final double START_DOUBLING_NANOS = (double) Duration.ofSeconds(1).toNanos();
   private static final double MIN_BYTES_PER_SECOND = 2 << 20;
-  private static final double DOUBLING_NANOS = (double) Duration.ofSeconds(10).toNanos();
+
+  /** A backlog that outlasts this time doubles the limit in each further such period. */
+  private static final double DOUBLING_NANOS = (double) Duration.ofSeconds(8).toNanos();
+
   private static final long MAX_RAMP_NANOS = Duration.ofSeconds(40).toNanos();
 
   /** The backlog is gone once no write has waited for this time. */
@@ -37,7 +53,7 @@ final class BulkRamp {
   private enum State {
     /** No limit applies, and the writes show the usual rate. */
     MEASURING,
-    /** The leaders refuse or hold the writes, so their retries show no rate. */
+    /** Only probes are sent. */
     SWITCHING_OVER,
     LIMITING
   }
@@ -77,13 +93,23 @@ final class BulkRamp {
         usualBytesPerSecond = measuredBytes * 1e9 / (nowNanos - measureStartNanos);
       }
       measuredBytes = 0;
-      state = State.SWITCHING_OVER;
+      if (state != State.SWITCHING_OVER) {
+        state = State.SWITCHING_OVER;
+        sendEndNanos = nowNanos + BURST_NANOS + PROBE_INTERVAL_NANOS;
+      }
     } else if (state == State.SWITCHING_OVER) {
       state = State.LIMITING;
       rampStartNanos = nowNanos + START_DELAY_NANOS;
       lastWaitNanos = rampStartNanos;
       sendEndNanos = rampStartNanos + BURST_NANOS;
     }
+  }
+
+  /** Returns what a leader would answer to the writes that wait here, or null. */
+  @Nullable Failure findRefusal() {
+    return state == State.SWITCHING_OVER
+        ? new Failure(ErrorCode.OVERLOADED, "loads and inbound links wait during a switchover")
+        : null;
   }
 
   /**
@@ -100,13 +126,14 @@ final class BulkRamp {
     }
     if (state == State.MEASURING) {
       measureBytes(byteCount, nowNanos);
-    } else if (state == State.LIMITING) {
-      if (!hasCredit(nowNanos) || !(resuming || waiters.isEmpty())) {
-        lastWaitNanos = Math.max(lastWaitNanos, nowNanos);
-        waiters.add(sender);
-        scheduleResume(nowNanos);
-        return false;
-      }
+    } else if (!hasCredit(nowNanos) || !(resuming || waiters.isEmpty())) {
+      lastWaitNanos = Math.max(lastWaitNanos, nowNanos);
+      waiters.add(sender);
+      scheduleResume(nowNanos);
+      return false;
+    } else if (state == State.SWITCHING_OVER) {
+      sendEndNanos = nowNanos + BURST_NANOS + PROBE_INTERVAL_NANOS;
+    } else {
       sendEndNanos =
           Math.max(sendEndNanos, nowNanos) + (long) (byteCount * 1e9 / computeLimit(nowNanos));
     }
@@ -129,12 +156,17 @@ final class BulkRamp {
   }
 
   private double computeLimit(long nowNanos) {
-    return Math.max(MIN_BYTES_PER_SECOND, START_RATE_FACTOR * usualBytesPerSecond)
-        * StrictMath.pow(2, (nowNanos - rampStartNanos) / DOUBLING_NANOS);
+    long elapsedNanos = nowNanos - rampStartNanos;
+    double factor =
+        Math.min(
+            START_RATE_FACTOR * StrictMath.pow(2, elapsedNanos / START_DOUBLING_NANOS),
+            CATCH_UP_RATE_FACTOR);
+    return Math.max(MIN_BYTES_PER_SECOND, factor * usualBytesPerSecond)
+        * StrictMath.pow(2, Math.max(0, elapsedNanos / DOUBLING_NANOS - 1));
   }
 
   private boolean hasCredit(long nowNanos) {
-    return state != State.LIMITING || sendEndNanos <= nowNanos + BURST_NANOS;
+    return state == State.MEASURING || sendEndNanos <= nowNanos + BURST_NANOS;
   }
 
   private void scheduleResume(long nowNanos) {

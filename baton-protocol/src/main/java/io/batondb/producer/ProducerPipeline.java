@@ -583,8 +583,12 @@ public final class ProducerPipeline {
     @Override
     void expire(long nowNanos) {
       lastExpiryNanos = nowNanos;
+      Failure cause =
+          lastFailure == null && producer.kind().isBulk()
+              ? router.getBulkRamp().findRefusal()
+              : lastFailure;
       failWrites(pending ->
-          pending.deadlineNanos <= nowNanos ? router.createTimeoutException(lastFailure) : null);
+          pending.deadlineNanos <= nowNanos ? router.createTimeoutException(cause) : null);
       sendWrites();
     }
 
