@@ -1,4 +1,4 @@
-# A caller that knows a chunk's hash can save the chunk without its rows (open)
+# A caller that knows a chunk's hash can save the chunk without its rows
 
 **Found by:** a developer (a model), by reading, while [checking skips](load-skip-unchecked.md). It was shown in the simulator.
 
@@ -7,7 +7,7 @@ duplicate. A skip of a lost chunk does the same. The caller needs the input or t
 
 **Cause:** A partition gets only its part of a chunk, and takes the hash of the whole on trust. A load has no owner: any caller with `load` may continue it.
 
-**Fix:** None was built. These were considered:
+**Options:** These were rejected on paper:
 
 - A hash of the part, beside that of the chunk. It doubles the stored hashes. A loader sends nothing to a partition whose cursor has passed the chunk, so it would also
   have to send every resumed chunk to every partition. A skip has no rows to hash.
@@ -16,7 +16,7 @@ duplicate. A skip of a lost chunk does the same. The caller needs the input or t
 - Looking up a duplicate's rows. A missing row may have expired or been deleted.
 - An owner for each load. It would stop another certificate from resuming a load or replaying its chunks, which the manual allows.
 
-A second review, also by reading, worked out three more designs, and built none:
+A second review, also by reading, worked out three more designs:
 
 | design | closes | leaves open, or costs |
 | --- | --- | --- |
@@ -26,6 +26,15 @@ A second review, also by reading, worked out three more designs, and built none:
 
 None would protect the rows: `load` also allows the writes of an inbound link, which can replace or delete any row of the pair at a version of the caller's choice.
 
-**Next:** The tree of hashes is the only design that refuses the part on arrival. It needs the hash version in `LoadRecord` first, and a skip that is refused until its rows are replayed.
+**Fix:** The tree, because only it refuses the part on arrival (`ChunkTree`).
 
-**Test:** `LoadResumptionScenarioTest#chunkWithTheHashOfAnotherCallersRows*`, which is expected to fail.
+- Every hash in it has 8 bytes, so the cursors, digests and exports keep their formats. A forged part is a second preimage of 64 bits. A path adds 8 bytes per level to a request, and the leader omits it from the log.
+- `LoadRecord#hashVersion` is absent in a load of an earlier release, which keeps its checksums, unchecked, and resumes (`DataFixtureTest`).
+- A record that is restored from cursors gets the current version. If an earlier release had opened that load, a resent chunk fails with `CHUNK_MISMATCH`. That takes a role store from before the load, restored after the upgrade.
+- A caller can still send one partition a part of another chunk. The digests then differ, and the load cannot complete.
+
+A skip has no rows to hash, so the leader looks them up instead (`SkipGuard`). The export is ordered by key and not by chunk, so one scan finds all restored chunks, and serves the skips that follow.
+It accepts what a replay leaves out on purpose: a row that has expired, is below the horizon, or has no order after a lost time repair. A refused skip only makes the load send that chunk again.
+Requiring `read` for a skip was simpler, but a replay's certificate has that too.
+
+**Test:** `LoadResumptionScenarioTest#chunkWithTheHashOfAnotherCallersRows*` and `#lostChunkCannotBeSkipped*`, and `ChunkTreeTest`.

@@ -19,7 +19,7 @@ the batch from that row. A chunk needs a hash. A gap that a log already holds st
 **A second round.** The first fix still let a caller with only `load` skip a chunk that a failover had really lost: an export key can be guessed, and
 the leader supplied the hash, so the load's own copy was then acknowledged without its rows. The request must now have the chunk's hash. A caller
 that knows it has read the export or has the input, and could as well send the chunk without rows: a partition gets only its part of a chunk, and
-cannot check the hash of the whole. Checking the replayed rows on the leader was not built for that reason.
+cannot check the hash of the whole. Checking the replayed rows on the leader was not built for that reason. [Both checks exist now](chunk-without-its-rows.md).
 
-**Test.** `InvalidRequestScenarioTest.chunkThatNoFailoverHasLostCannotBeSkipped`, `LoadResumptionScenarioTest.lostChunkCannotBeSkippedWithoutItsHash` and
+**Test.** `InvalidRequestScenarioTest.chunkThatNoFailoverHasLostCannotBeSkipped`, `LoadResumptionScenarioTest.lostChunkCannotBeSkippedBeforeItsReplay` and
 `ChunkHashesTest.storedSkipOverAMillionChunksTakesNoMemoryForThem`.

@@ -86,7 +86,7 @@ class FileChunkSourceTest {
     assertThat(chunks).hasSize(172);
     assertThat(chunks.getFirst().rowCount()).isEqualTo(128);
     assertThat(chunks.get(chunks.size() - 2).rowCount()).isEqualTo(8192);
-    assertThat(chunks.getLast().contentHash()).isEqualTo(-4426337805349478316L);
+    assertThat(chunks.getLast().checksum()).isEqualTo(-4426337805349478316L);
   }
 
   @Test
@@ -131,9 +131,9 @@ class FileChunkSourceTest {
       for (int number = 1; number <= expected.size(); number++) {
         int earlierNumber = random.nextInt(number) + 1;
         assertThat(source.awaitChunk(number))
-            .returns(expected.get(number - 1).contentHash(), LoadChunk::contentHash);
+            .returns(expected.get(number - 1).checksum(), LoadChunk::checksum);
         assertThat(source.awaitChunk(earlierNumber))
-            .returns(expected.get(earlierNumber - 1).contentHash(), LoadChunk::contentHash);
+            .returns(expected.get(earlierNumber - 1).checksum(), LoadChunk::checksum);
       }
       assertThat(source.awaitChunk(expected.size() + 1L)).isNull();
     }

@@ -230,18 +230,12 @@ final class ChunkWriter {
   }
 
   private void submitPart(PendingChunk pending, int partition, Consumer<WriteResponse> onResponse) {
-    // A hash in the opening chunk makes a partition keep all hashes.
-    long contentHash =
-        partition == anchorPartition || pending.number > 0 ? pending.chunk.contentHash() : 0;
     var write =
         new PartitionWrite(
             target.tableId(),
             target.catalogVersion(),
             pending.chunk.blocks().get(partition),
-            BatchAttributes.forChunk(
-                load.rowVersion(),
-                contentHash,
-                partition == anchorPartition ? pending.previousDigest : ChunkDigests.UNKNOWN),
+            createAttributes(pending, partition),
             cursors.epoch());
     pipelines
         .get(partition)
@@ -252,6 +246,19 @@ final class ChunkWriter {
             deadlines.getAsLong(),
             onResponse,
             this::failLoad);
+  }
+
+  private BatchAttributes createAttributes(PendingChunk pending, int partition) {
+    boolean isAnchor = partition == anchorPartition;
+    if (pending.number == 0) {
+      // A hash in the opening chunk makes a partition keep all hashes.
+      return BatchAttributes.forChunk(load.rowVersion(), isAnchor ? pending.chunk.checksum() : 0);
+    }
+    return BatchAttributes.forChunk(
+            load.rowVersion(),
+            pending.chunk.getContentHash(load),
+            isAnchor ? pending.previousDigest : ChunkDigests.UNKNOWN)
+        .withHashPath(pending.chunk.tree().getPath(partition));
   }
 
   private void handleAcknowledgement(PendingChunk pending, int partition, WriteResponse response) {

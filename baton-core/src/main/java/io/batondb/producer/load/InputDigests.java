@@ -18,8 +18,8 @@ final class InputDigests {
   }
 
   /** Adds the next chunk or an earlier one, and returns false if that had other content. */
-  boolean addChunk(long chunkNumber, LoadChunk chunk) {
-    long digest = ChunkDigests.extendDigest(getDigest(chunkNumber - 1), chunk.contentHash());
+  boolean addChunk(long chunkNumber, long contentHash) {
+    long digest = ChunkDigests.extendDigest(getDigest(chunkNumber - 1), contentHash);
     if (chunkNumber <= chunkCount) {
       return digest == getDigest(chunkNumber);
     }

@@ -3,6 +3,8 @@ package io.batondb.producer.load;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.ChunkTree;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import java.util.ArrayList;
@@ -12,9 +14,15 @@ import java.util.List;
  * The rows of one chunk, split by partition. Immutable, so any thread may create it.
  *
  * @param blocks the rows of each partition, in their original order
- * @param contentHash a non-zero hash of all rows
+ * @param checksum a non-zero checksum of all rows
  */
-public record LoadChunk(List<RowBlock> blocks, long contentHash, int rowCount, int byteCount) {
+public record LoadChunk(
+    List<RowBlock> blocks, ChunkTree tree, long checksum, int rowCount, int byteCount) {
+  /** Returns the hash with which {@code load} stores this chunk. */
+  public long getContentHash(LoadRecord load) {
+    return load.hashVersion() == LoadRecord.TREE_HASH_VERSION ? tree.getRoot() : checksum;
+  }
+
   /**
    * Splits {@code rows}, which have no versions of their own.
    *
@@ -51,6 +59,11 @@ public record LoadChunk(List<RowBlock> blocks, long contentHash, int rowCount, i
       System.arraycopy(rows.data(), start, data, offsets[partitions[row]], lengths[row]);
       offsets[partitions[row]] += lengths[row];
     }
-    return new LoadChunk(List.copyOf(blocks), rows.computeHash(), rows.rowCount(), rows.length());
+    return new LoadChunk(
+        List.copyOf(blocks),
+        new ChunkTree(blocks),
+        rows.computeHash(),
+        rows.rowCount(),
+        rows.length());
   }
 }

@@ -199,7 +199,7 @@ public final class LoadProducer {
               .formatted(target.loadId(), digests.getChunkCount(), chunkNumber));
     } else if (chunk == null) {
       chunkCount = chunkNumber - 1;
-    } else if (!digests.addChunk(chunkNumber, chunk)) {
+    } else if (!digests.addChunk(chunkNumber, chunk.getContentHash(Objects.requireNonNull(load)))) {
       failWithMismatch(
           "chunk=%d of loadId=%s has changed since it was first read"
               .formatted(chunkNumber, target.loadId()));

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param endedAtMillis when the load was completed or cancelled, or 0 if that is not recorded
  * @param openedEpoch no chunk was saved in an earlier epoch; 0 if that is not known
  * @param digest the digest of the chunks of a complete load, or 0 if that is not recorded
+ * @param hashVersion {@link #TREE_HASH_VERSION}, or 0 if an earlier release has opened the load, so
+ *     that a chunk's hash is the checksum of its rows
  */
 public record LoadRecord(
     int tableId,
@@ -23,7 +25,10 @@ public record LoadRecord(
     boolean cancelled,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long endedAtMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long openedEpoch,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long digest) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long digest,
+    int hashVersion) {
+  /** A chunk's hash is the root of a hash tree over its parts, which each partition checks. */
+  public static final int TREE_HASH_VERSION = 1;
 
   /** Creates a record without the optional fields. */
   public LoadRecord(
@@ -33,7 +38,17 @@ public record LoadRecord(
       long openedAtMillis,
       @Nullable Long chunkCount,
       boolean cancelled) {
-    this(tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, 0, 0, 0);
+    this(
+        tableId,
+        loadId,
+        rowVersion,
+        openedAtMillis,
+        chunkCount,
+        cancelled,
+        0,
+        0,
+        0,
+        TREE_HASH_VERSION);
   }
 
   /** Creates the record of an open load. */
@@ -63,7 +78,8 @@ public record LoadRecord(
         false,
         0,
         openedEpoch,
-        finalDigest);
+        finalDigest,
+        hashVersion);
   }
 
   /** Returns the record of the cancelled load, or throws CONFLICT if it is complete. */
@@ -73,7 +89,7 @@ public record LoadRecord(
           "loadId=%s is already complete with chunkCount=%d", loadId, chunkCount);
     }
     return new LoadRecord(
-        tableId, loadId, rowVersion, openedAtMillis, null, true, 0, openedEpoch, 0);
+        tableId, loadId, rowVersion, openedAtMillis, null, true, 0, openedEpoch, 0, hashVersion);
   }
 
   public LoadRecord withEndTime(long timeMillis) {
@@ -86,7 +102,8 @@ public record LoadRecord(
         cancelled,
         timeMillis,
         openedEpoch,
-        digest);
+        digest,
+        hashVersion);
   }
 
   public LoadRecord withOpenedEpoch(long epoch) {
@@ -99,7 +116,8 @@ public record LoadRecord(
         cancelled,
         endedAtMillis,
         epoch,
-        digest);
+        digest,
+        hashVersion);
   }
 
   /** Returns whether the load is complete or cancelled, after which its record never changes. */

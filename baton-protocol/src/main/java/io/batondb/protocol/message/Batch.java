@@ -1,6 +1,7 @@
 package io.batondb.protocol.message;
 
 import io.batondb.protocol.schema.RowBlock;
+import java.util.List;
 
 /**
  * One sequenced write of a producer to one table in one partition. It is applied atomically, and
@@ -85,9 +86,12 @@ public record Batch(
     return TYPICAL_HEADER_BYTES + countPayloadBytes();
   }
 
+  /** Returns the batch that the leader appends. It has checked the hash path, and omits it. */
   public Batch withVersion(long assignedVersion) {
+    BatchAttributes stored =
+        attributes.hashPath().isEmpty() ? attributes : attributes.withHashPath(List.of());
     return new Batch(
-        producer, previous, sequence, confirmed, tableId, attributes, rows, assignedVersion);
+        producer, previous, sequence, confirmed, tableId, stored, rows, assignedVersion);
   }
 
   /** Returns the size of the rows and of the values in a condition. */

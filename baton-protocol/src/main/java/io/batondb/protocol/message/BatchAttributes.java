@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param updates empty, or one for each row in the request of a client or a named producer. The
  *     rows then have distinct keys.
  * @param decisions only in the stream, in the result of a request with {@code updates}
+ * @param hashPath only in the request of a load: the {@link ChunkTree#getPath path} from the rows
+ *     to {@code contentHash}
  */
 public record BatchAttributes(
     long contentHash,
@@ -25,7 +27,8 @@ public record BatchAttributes(
     long sourceBranchId,
     long sourceTimeMicros,
     List<RowUpdate> updates,
-    @Nullable Decisions decisions) {
+    @Nullable Decisions decisions,
+    List<Long> hashPath) {
   /** Those of a client's plain write. */
   public static final BatchAttributes NONE = new BatchAttributes(0, 0, 0, 0, 0);
 
@@ -42,19 +45,28 @@ public record BatchAttributes(
         sourceBranchId,
         sourceTimeMicros,
         List.of(),
-        null);
+        null,
+        List.of());
+  }
+
+  /** Returns the attributes of a load's chunk with {@code nextPath}. */
+  public BatchAttributes withHashPath(List<Long> nextPath) {
+    return nextPath.equals(hashPath)
+        ? this
+        : new BatchAttributes(
+            contentHash, loadVersion, previousDigest, 0, 0, List.of(), null, nextPath);
   }
 
   /** Returns the attributes of a client or a named producer with {@code nextUpdates}. */
   public BatchAttributes withUpdates(List<RowUpdate> nextUpdates) {
     return nextUpdates.isEmpty()
         ? this
-        : new BatchAttributes(contentHash, 0, 0, 0, 0, nextUpdates, null);
+        : new BatchAttributes(contentHash, 0, 0, 0, 0, nextUpdates, null, List.of());
   }
 
   /** Returns the attributes with which the result of {@link #updates} is appended. */
   public BatchAttributes withDecisions(Decisions nextDecisions) {
-    return new BatchAttributes(contentHash, 0, 0, 0, 0, List.of(), nextDecisions);
+    return new BatchAttributes(contentHash, 0, 0, 0, 0, List.of(), nextDecisions, List.of());
   }
 
   /** Returns whether any of {@link #updates} has a condition. */
@@ -97,7 +109,7 @@ public record BatchAttributes(
     return switch (kind) {
       case CLIENT -> NONE.withUpdates(updates);
       case NAMED -> forNamedWrite(contentHash).withUpdates(updates);
-      case LOAD -> forChunk(loadVersion, contentHash, previousDigest);
+      case LOAD -> forChunk(loadVersion, contentHash, previousDigest).withHashPath(hashPath);
       case INBOUND -> forLink(sourceBranchId, sourceTimeMicros);
     };
   }

@@ -6,6 +6,7 @@ import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,7 +28,8 @@ public final class BatchFormat {
   private static final int SOURCE_TIME = 1 << 11;
   private static final int UPDATES = 1 << 12;
   private static final int DECISIONS = 1 << 13;
-  private static final int KNOWN_FLAGS = (DECISIONS << 1) - 1;
+  private static final int HASH_PATH = 1 << 14;
+  private static final int KNOWN_FLAGS = (HASH_PATH << 1) - 1;
 
   private BatchFormat() {}
 
@@ -47,7 +49,8 @@ public final class BatchFormat {
             | (attributes.sourceBranchId() == 0 ? 0 : SOURCE_BRANCH_ID)
             | (attributes.sourceTimeMicros() == 0 ? 0 : SOURCE_TIME)
             | (attributes.updates().isEmpty() ? 0 : UPDATES)
-            | (attributes.decisions() == null ? 0 : DECISIONS);
+            | (attributes.decisions() == null ? 0 : DECISIONS)
+            | (attributes.hashPath().isEmpty() ? 0 : HASH_PATH);
     Varints.writeInt(flags, buffer);
     Varints.writeSigned(batch.producer().high() - baseMillis, buffer);
     buffer.writeLong(batch.producer().low());
@@ -67,6 +70,10 @@ public final class BatchFormat {
     }
     if (attributes.decisions() != null) {
       UpdateFormat.writeDecisions(attributes.decisions(), buffer);
+    }
+    if ((flags & HASH_PATH) != 0) {
+      buffer.writeByte(attributes.hashPath().size());
+      attributes.hashPath().forEach(buffer::writeLong);
     }
     Varints.writeInt(rows.length(), buffer);
     buffer.writeBytes(rows.data(), rows.offset(), rows.length());
@@ -100,7 +107,8 @@ public final class BatchFormat {
                 readLongIf(flags & SOURCE_BRANCH_ID, buffer),
                 readLongIf(flags & SOURCE_TIME, buffer),
                 (flags & UPDATES) == 0 ? List.of() : UpdateFormat.readUpdates(buffer),
-                (flags & DECISIONS) == 0 ? null : UpdateFormat.readDecisions(buffer));
+                (flags & DECISIONS) == 0 ? null : UpdateFormat.readDecisions(buffer),
+                (flags & HASH_PATH) == 0 ? List.of() : readHashPath(buffer));
     RowBlock rows = readRows(buffer, rowCount, Varints.readInt(buffer), shareArray);
     return new Batch(producer, previous, sequence, confirmed, tableId, attributes, rows, version);
   }
@@ -123,6 +131,12 @@ public final class BatchFormat {
                 hashOrBranchId, version, 0, hashOrBranchId, rows.rowCount() == 0 ? version : 0)
             .restrictTo(producer.kind());
     return new Batch(producer, previous, sequence, confirmed, tableId, attributes, rows, version);
+  }
+
+  private static List<Long> readHashPath(ByteBuf buffer) {
+    var path = new Long[buffer.readUnsignedByte()];
+    Arrays.setAll(path, level -> buffer.readLong());
+    return List.of(path);
   }
 
   private static RowBlock readRows(ByteBuf buffer, int rowCount, int length, boolean shareArray) {

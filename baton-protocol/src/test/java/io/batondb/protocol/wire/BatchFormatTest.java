@@ -10,6 +10,7 @@ import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,26 @@ class BatchFormatTest {
           .isEqualTo(batch);
       assertThat(buffer.isReadable()).isFalse();
     }
+  }
+
+  @Test
+  void hashPathIsOnTheWireAndNotInTheStream() {
+    var attributes = BatchAttributes.forChunk(9, 7, 5);
+    var batch =
+        new Batch(
+            ProducerId.forLoad(1, "a"),
+            1,
+            2,
+            0,
+            1,
+            attributes.withHashPath(List.of(3L, -4L)),
+            RowBlock.EMPTY);
+    ByteBuf buffer = Unpooled.buffer();
+
+    BatchFormat.writeBatch(batch, 0, buffer);
+
+    assertThat(BatchFormat.readBatch(buffer, 0, false).attributes()).isEqualTo(batch.attributes());
+    assertThat(batch.withVersion(9).attributes()).isEqualTo(attributes);
   }
 
   private static long drawNumber(SplittableRandom random) {

@@ -44,6 +44,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load that another caller, server or cluster continues gets all rows of exactly one input. */
 final class LoadResumptionScenarioTest {
@@ -202,8 +204,9 @@ final class LoadResumptionScenarioTest {
     assertValues(3, "client");
   }
 
-  @Test
-  void lostChunkCannotBeSkippedWithoutItsHash() {
+  @ParameterizedTest(name = "hasHash={0}")
+  @ValueSource(booleans = {false, true})
+  void lostChunkCannotBeSkippedBeforeItsReplay(boolean hasHash) {
     startSimulation(1);
     putChunks(1, 1);
     loseChunks(2, 2);
@@ -211,7 +214,7 @@ final class LoadResumptionScenarioTest {
     LostRow row =
         simulation.awaitResult(simulation.getOperator().scanLoss(report, false)).stream()
             .map(MarkedRow::row)
-            .filter(lost -> lost.chunk() != null)
+            .filter(lost -> lost.chunk() != null && lost.isMutation())
             .findFirst()
             .orElseThrow();
     var skip =
@@ -222,40 +225,42 @@ final class LoadResumptionScenarioTest {
             LostRow.getExportTableId(report.epoch()),
             row.getExportKey(),
             row.version(),
-            /* contentHash= */ 7,
+            hasHash ? row.chunk().contentHash() : 7,
             /* previous= */ 2);
 
     assertFailure(
         client.callServer(Destination.OWNER_LEADER, skip, WriteResponse.class),
-        ErrorCode.INVALID_REQUEST);
+        hasHash ? ErrorCode.CONFLICT : ErrorCode.INVALID_REQUEST);
 
     putChunks(2, 2);
     assertValues(2, "loaded");
   }
 
   /** See journal/chunk-without-its-rows.md. */
-  @Test
-  @ExpectedFailure("the rows of chunk=2")
-  void chunkWithTheHashOfAnotherCallersRowsDoesNotReplaceThem() {
+  @ParameterizedTest(name = "hasPath={0}")
+  @ValueSource(booleans = {false, true})
+  void chunkWithTheHashOfAnotherCallersRowsDoesNotReplaceThem(boolean hasPath) {
     startSimulation(1);
     putChunks(1, 1);
     long rowVersion = simulation.awaitResult(client.openLoad(LOAD_ID, 1)).rowVersion();
-    var batch =
-        new Batch(
-            ProducerId.forLoad(client.getTableId(), LOAD_ID),
-            /* previous= */ 2,
-            /* sequence= */ 3,
-            /* confirmed= */ 0,
-            client.getTableId(),
-            BatchAttributes.forChunk(
-                rowVersion, client.createChunk(createRows(2, "loaded")).contentHash()),
-            RowBlock.EMPTY);
+    LoadChunk chunk = client.createChunk(createRows(2, "loaded"));
     for (int partition = 0; partition < simulation.getPair().getPartitionCount(); partition++) {
+      var batch =
+          new Batch(
+              ProducerId.forLoad(client.getTableId(), LOAD_ID),
+              /* previous= */ 2,
+              /* sequence= */ 3,
+              /* confirmed= */ 0,
+              client.getTableId(),
+              BatchAttributes.forChunk(rowVersion, chunk.tree().getRoot())
+                  .withHashPath(hasPath ? chunk.tree().getPath(partition) : List.of()),
+              RowBlock.EMPTY);
       var request = new WriteRequest(partition, simulation.getPair().getRoles().epoch(), 0, batch);
-      simulation.awaitResult(
-          client
-              .callServer(Destination.OWNER_LEADER, request, WriteResponse.class)
-              .handle((_, _) -> true));
+      if (chunk.blocks().get(partition).rowCount() > 0) {
+        assertFailure(
+            client.callServer(Destination.OWNER_LEADER, request, WriteResponse.class),
+            ErrorCode.INVALID_REQUEST);
+      }
     }
 
     putChunks(2, 2);

@@ -45,6 +45,7 @@ public final class BatchValidator {
     validateUpdates(batch, context.getView());
     context.clock().validateVersion(version);
     requireWritable(batch, policy, context);
+    policy.validateContent(request);
     return version;
   }
 

@@ -31,7 +31,7 @@ public final class ChunkSkips {
   }
 
   /** Returns the look-up whose response {@link #createWrite} needs. */
-  public static LookupRequest createLookup(SkipRequest request) {
+  static LookupRequest createLookup(SkipRequest request) {
     if (!LostRow.isExportTable(request.exportTableId())) {
       throw BatonException.invalid(
           "exportTableId=%d is not the export of a loss report", request.exportTableId());

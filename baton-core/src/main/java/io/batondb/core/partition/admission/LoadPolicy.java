@@ -12,6 +12,7 @@ import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ChunkDigests;
+import io.batondb.protocol.message.ChunkTree;
 import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
@@ -41,6 +42,27 @@ record LoadPolicy(ShardContext context, AppliedLog log) implements ProducerPolic
   public void requireAccepted(Batch batch) {
     if (!batch.isSkip()) {
       context.loads().requireAccepted(batch);
+    }
+  }
+
+  /** Otherwise the loader's own copy of the chunk would be acknowledged without its rows. */
+  @Override
+  public void validateContent(WriteRequest request) {
+    Batch chunk = request.batch();
+    LoadRecord load = context.loads().findRecord(chunk.producer());
+    boolean hasTree = load == null || load.hashVersion() == LoadRecord.TREE_HASH_VERSION;
+    if (hasTree
+        && chunk.previous() > 0
+        && !chunk.isSkip()
+        && !ChunkTree.containsPart(
+            chunk.attributes().contentHash(),
+            request.partition(),
+            context.getView().getTopology().partitionCount(),
+            chunk.rows(),
+            chunk.attributes().hashPath())) {
+      throw BatonException.invalid(
+          "the rows and the hash path of partition=%d do not give contentHash=%d of chunk=%d",
+          request.partition(), chunk.attributes().contentHash(), chunk.previous());
     }
   }
 

@@ -45,6 +45,9 @@ sealed interface ProducerPolicy permits ClientPolicy, NamedPolicy, LoadPolicy, I
   /** Requires that the producer may still write. It is checked again before the acknowledgement. */
   default void requireAccepted(Batch batch) {}
 
+  /** Checks the rows against their hash, once {@link #requireAccepted} has passed. */
+  default void validateContent(WriteRequest request) {}
+
   /**
    * Checks a batch that is no duplicate, before its sequence is compared with {@code cursor}, which
    * is 0 for a new producer. Returns false if it has sent a failure to {@code responder}.

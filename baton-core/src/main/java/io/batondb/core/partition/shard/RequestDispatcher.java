@@ -3,6 +3,7 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.common.Responder;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.admission.ChunkSkips;
+import io.batondb.core.partition.admission.SkipGuard;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.read.CheckpointSnapshots;
@@ -25,13 +26,31 @@ import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 
 /** Passes each request to the component of a {@link Replica} that handles its type. */
-record RequestDispatcher(
-    ShardContext context,
-    AppliedLog log,
-    WritePath writePath,
-    ReadPath readPath,
-    CheckpointSnapshots checkpoints,
-    Runnable requirePastTargetVersions) {
+final class RequestDispatcher {
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final WritePath writePath;
+  private final ReadPath readPath;
+  private final CheckpointSnapshots checkpoints;
+  private final Runnable requirePastTargetVersions;
+  private final SkipGuard skipGuard;
+
+  RequestDispatcher(
+      ShardContext context,
+      AppliedLog log,
+      WritePath writePath,
+      ReadPath readPath,
+      CheckpointSnapshots checkpoints,
+      Runnable requirePastTargetVersions) {
+    this.context = context;
+    this.log = log;
+    this.writePath = writePath;
+    this.readPath = readPath;
+    this.checkpoints = checkpoints;
+    this.requirePastTargetVersions = requirePastTargetVersions;
+    skipGuard = new SkipGuard(context, this::dispatchRequest);
+  }
+
   void dispatchRequest(PartitionRequest request, Responder responder) {
     switch (request) {
       case WriteRequest write ->
@@ -47,8 +66,7 @@ record RequestDispatcher(
       case CheckpointRead read -> checkpoints.handleRead(read, responder);
       case ReplayRequest replay -> writePath.handleReplay(replay, responder);
       case SkipRequest skip ->
-          readPath.handleLookup(
-              ChunkSkips.createLookup(skip), writePath.createSkipResponder(skip, responder));
+          skipGuard.admitSkip(skip, writePath.createSkipResponder(skip, responder));
       case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
       case SalvageRequest salvage -> SalvageRead.handleRequest(context, log, salvage, responder);

@@ -6,6 +6,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.BatchAttributes;
+import io.batondb.protocol.message.ChunkTree;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ProducerId;
@@ -248,6 +249,7 @@ public final class ChangeProbe implements SideWorkload {
 
   private WriteRequest createChunk(long chunkNumber, long rowVersion) {
     int tableId = admin.getTableId();
+    ChunkTree tree = admin.createChunk(List.of()).tree();
     return new WriteRequest(
         partition,
         prober.getEpoch(),
@@ -258,7 +260,10 @@ public final class ChangeProbe implements SideWorkload {
             chunkNumber + 1,
             0,
             tableId,
-            BatchAttributes.forChunk(rowVersion, /* contentHash= */ chunkNumber),
+            chunkNumber == 0
+                ? BatchAttributes.forChunk(rowVersion, /* contentHash= */ 0)
+                : BatchAttributes.forChunk(rowVersion, tree.getRoot())
+                    .withHashPath(tree.getPath(partition)),
             RowBlock.EMPTY));
   }
 
