@@ -25,9 +25,11 @@ final class LocalRunDirectory implements RunDirectory {
 
   private final Path path;
   private final FileChannel lockChannel;
+  private final DirectIo directIo;
 
   LocalRunDirectory(Path path) throws IOException {
     this.path = path;
+    directIo = new DirectIo(path);
     lockChannel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
     if (!tryLock()) {
       lockChannel.close();
@@ -47,12 +49,13 @@ final class LocalRunDirectory implements RunDirectory {
   public OpenFile createFile(String name) throws IOException {
     return new LocalFile(
         path.resolve(name),
-        FileChannel.open(path.resolve(name), CREATE, TRUNCATE_EXISTING, READ, WRITE));
+        FileChannel.open(path.resolve(name), CREATE, TRUNCATE_EXISTING, READ, WRITE),
+        directIo);
   }
 
   @Override
   public OpenFile openFile(String name) throws IOException {
-    return new LocalFile(path.resolve(name), FileChannel.open(path.resolve(name)));
+    return new LocalFile(path.resolve(name), FileChannel.open(path.resolve(name)), directIo);
   }
 
   @Override
@@ -87,7 +90,7 @@ final class LocalRunDirectory implements RunDirectory {
     lockChannel.close();
   }
 
-  private record LocalFile(Path path, FileChannel channel) implements OpenFile {
+  private record LocalFile(Path path, FileChannel channel, DirectIo directIo) implements OpenFile {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -107,6 +110,15 @@ final class LocalRunDirectory implements RunDirectory {
     }
 
     @Override
+    public void readUncached(ByteBuffer target, long offset) throws IOException {
+      long position = offset;
+      for (int byteCount = 1; byteCount > 0 && target.hasRemaining(); position += byteCount) {
+        byteCount = directIo.readBytes(path, target, position);
+      }
+      read(target, position);
+    }
+
+    @Override
     public void prefetch(long offset, int length) {
       ReadAdvice.prefetchBytes(path, offset, length);
     }
@@ -116,6 +128,12 @@ final class LocalRunDirectory implements RunDirectory {
       int byteCount = channel.write(sliceTransfer(source), offset);
       source.position(source.position() + byteCount);
       return byteCount;
+    }
+
+    @Override
+    public int writeUncached(ByteBuffer source, long offset) throws IOException {
+      int byteCount = directIo.writeBytes(path, source, offset);
+      return byteCount > 0 ? byteCount : write(source, offset);
     }
 
     private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

@@ -115,7 +115,7 @@ final class LocalRunImport implements RunImport {
     }
     if (file == null) {
       // A copy does not wait for space: it frees what it has taken.
-      file = new RunFileWriter(files, new FullDiskRetry(), RunFileWriter.Throttle.NONE);
+      file = RunFileWriter.createForImport(files);
     }
     incompleteRun = new Run(descriptor, file.getOrCreateFile(), file.getLength());
     checksum.reset();

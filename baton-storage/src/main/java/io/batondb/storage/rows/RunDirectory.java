@@ -17,11 +17,21 @@ interface RunDirectory extends Closeable {
     /** Fills {@code target} from {@code offset}, stopping early only at the end of the file. */
     void read(ByteBuffer target, long offset) throws IOException;
 
+    /** Like {@link #read}, but it may leave the page cache as it is. */
+    default void readUncached(ByteBuffer target, long offset) throws IOException {
+      read(target, offset);
+    }
+
     /** May start to read {@code length} bytes at {@code offset} into memory. It does not wait. */
     default void prefetch(long offset, int length) {}
 
     /** Writes a part of {@code source} at {@code offset}, and returns its length. */
     int write(ByteBuffer source, long offset) throws IOException;
+
+    /** Like {@link #write}, but it may leave the page cache as it is. */
+    default int writeUncached(ByteBuffer source, long offset) throws IOException {
+      return write(source, offset);
+    }
 
     void sync() throws IOException;
   }

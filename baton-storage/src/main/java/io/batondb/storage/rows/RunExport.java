@@ -176,7 +176,7 @@ final class RunExport {
       ListedRun listed = Objects.requireNonNull(runsById.get(slice.run().id()));
       byte[] part = dataOffset == 0 ? data : new byte[slice.length()];
       try {
-        listed.run().readBytes(slice.offset(), part, slice.length());
+        readBytes(listed.run(), slice.offset(), part, slice.length());
         verifySlice(listed.run(), slice, part);
       } catch (DamagedRunException failure) {
         engine.getDamagedSegments().addSegment(listed.segmentId(), failure);
@@ -190,6 +190,11 @@ final class RunExport {
       dataOffset += slice.length();
     }
     return data;
+  }
+
+  private static void readBytes(Run run, long offset, byte[] target, int length)
+      throws IOException {
+    run.getFile().readUncachedBytes(run.getFileOffset() + offset, target, length);
   }
 
   /**
@@ -222,7 +227,7 @@ final class RunExport {
     byte[] chunk = new byte[(int) Math.min(SKIP_CHUNK_BYTES, endOffset - checkedBytes)];
     while (checkedBytes < endOffset) {
       int length = (int) Math.min(chunk.length, endOffset - checkedBytes);
-      run.readBytes(checkedBytes, chunk, length);
+      readBytes(run, checkedBytes, chunk, length);
       checksum.update(chunk, 0, length);
       checkedBytes += length;
     }

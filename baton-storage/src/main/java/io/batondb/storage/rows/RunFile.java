@@ -51,10 +51,24 @@ final class RunFile {
 
   /** Reads exactly {@code length} bytes at {@code offset} into the start of {@code target}. */
   void readBytes(long offset, byte[] target, int length) throws IOException {
+    readBytes(offset, target, length, /* cached= */ true);
+  }
+
+  /** Like {@link #readBytes(long, byte[], int)}, for bytes that nothing will read again soon. */
+  void readUncachedBytes(long offset, byte[] target, int length) throws IOException {
+    readBytes(offset, target, length, /* cached= */ false);
+  }
+
+  private void readBytes(long offset, byte[] target, int length, boolean cached)
+      throws IOException {
     RunDirectory.OpenFile file = getContents();
     ByteBuffer buffer = ByteBuffer.wrap(target, 0, length);
     try {
-      file.read(buffer, offset);
+      if (cached) {
+        file.read(buffer, offset);
+      } else {
+        file.readUncached(buffer, offset);
+      }
     } catch (ClosedChannelException failure) {
       throw failure;
     } catch (IOException failure) {

@@ -16,10 +16,17 @@ final class RunFileWriter implements Closeable {
   /** One sync of a whole file would delay the syncs of the write-ahead log that queue behind it. */
   private static final int SYNC_BYTES = 1 << 20;
 
+  /** No kernel merges uncached writes, and each waits for the disk. */
+  private static final int UNCACHED_BUFFER_BYTES = 256 << 10;
+
+  /** Uncached writes leave a sync only the file's size, and the disk's own cache. */
+  private static final int UNCACHED_SYNC_BYTES = 8 << 20;
+
   private final RunFiles files;
   private final FullDiskRetry retry;
   private final Throttle throttle;
-  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private final boolean cached;
+  private final ByteBuffer buffer;
   private @Nullable RunFile file;
   private long writtenBytes;
   private long syncedBytes;
@@ -32,9 +39,20 @@ final class RunFileWriter implements Closeable {
   }
 
   RunFileWriter(RunFiles files, FullDiskRetry retry, Throttle throttle) {
+    this(files, retry, throttle, /* cached= */ true);
+  }
+
+  private RunFileWriter(RunFiles files, FullDiskRetry retry, Throttle throttle, boolean cached) {
     this.files = files;
     this.retry = retry;
     this.throttle = throttle;
+    this.cached = cached;
+    buffer = ByteBuffer.allocate(cached ? BUFFER_BYTES : UNCACHED_BUFFER_BYTES);
+  }
+
+  /** Returns a writer that bypasses the page cache, and does not wait for space. */
+  static RunFileWriter createForImport(RunFiles files) {
+    return new RunFileWriter(files, new FullDiskRetry(), Throttle.NONE, /* cached= */ false);
   }
 
   RunFile getOrCreateFile() throws IOException {
@@ -65,10 +83,14 @@ final class RunFileWriter implements Closeable {
     while (buffer.hasRemaining()) {
       writtenBytes +=
           retry.runOperation(
-              target.getName(), () -> target.getContents().write(buffer, writtenBytes));
+              target.getName(),
+              () ->
+                  cached
+                      ? target.getContents().write(buffer, writtenBytes)
+                      : target.getContents().writeUncached(buffer, writtenBytes));
     }
     buffer.clear();
-    if (writtenBytes - syncedBytes >= SYNC_BYTES) {
+    if (writtenBytes - syncedBytes >= (cached ? SYNC_BYTES : UNCACHED_SYNC_BYTES)) {
       syncFile();
     }
   }
