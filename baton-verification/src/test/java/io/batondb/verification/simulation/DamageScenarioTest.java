@@ -12,6 +12,7 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Flipped bits and torn batches. Every test also runs the checks of {@link Simulation}. */
 class DamageScenarioTest {
@@ -71,6 +73,36 @@ class DamageScenarioTest {
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
     assertThat(servers).map(DamageScenarioTest::getMembers).isEqualTo(members);
+  }
+
+  @SeededTest
+  void damagedLeaderIsRepairedFromAVoterThatHasLeftThePlacement(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    simulation.awaitResult(simulation.getOperator().addServer(EAST));
+    SimulatedServer added = pair.getServers(EAST).getLast();
+    simulation.runUntil("the new server was ready", added::isReady);
+    int partition =
+        IntStream.range(0, pair.getPartitionCount())
+            .filter(candidate -> !pair.getReplicas(EAST, candidate).contains(added))
+            .findFirst()
+            .orElseThrow();
+    SimulatedServer drained = pair.getReplicas(EAST, partition).getLast();
+    var _ = simulation.getOperator().drainServer(drained.getInfo().name());
+    simulation.runUntil(
+        "the replica had left the placement",
+        () -> !pair.getReplicas(EAST, partition).contains(drained));
+    added.kill();
+
+    pair.getReplicas(EAST, partition).stream()
+        .filter(server -> !server.equals(added))
+        .forEach(server -> server.damageRows(partition));
+    Scenario.readEveryKey(simulation);
+
+    waitUntilRepaired(simulation);
+    added.start();
+    simulation.finishAndVerify();
   }
 
   @SeededTest

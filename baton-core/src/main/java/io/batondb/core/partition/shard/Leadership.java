@@ -286,6 +286,8 @@ final class Leadership {
       members
           .findSuccessor(serverIds, members::canContinueLinks)
           .or(() -> resigning ? members.findSuccessor(serverIds) : Optional.empty())
+          // The only intact voter may be on a server that is being drained.
+          .or(() -> log.isDamaged() ? members.findIntactVoter() : Optional.empty())
           .ifPresent(this::transferTo);
     }
   }
