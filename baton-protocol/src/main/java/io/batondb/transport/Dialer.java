@@ -2,6 +2,7 @@ package io.batondb.transport;
 
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Transport;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Opens the outgoing sockets of a {@link NettyRuntime}. It resolves host names on its own threads,
@@ -38,8 +40,9 @@ final class Dialer {
         Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-resolver", true));
   }
 
-  /** Connects {@code channel} to {@code endpoint}. Runs on the thread of {@code loop}. */
-  void dial(String endpoint, Loop loop, FrameChannel channel) {
+  /** Connects {@code connection} to {@code endpoint}. Runs on the thread of {@code loop}. */
+  void dial(String endpoint, Loop loop, NettyConnection connection) {
+    FrameChannel channel = connection.getChannel();
     String[] aliases = endpoint.split(Transport.ENDPOINT_SEPARATOR, -1);
     String address = aliases[0];
     if (loop.isShuttingDown()) {
@@ -54,7 +57,12 @@ final class Dialer {
                   // The certificate must name the server's own address, not that of a proxy in the
                   // address map.
                   security.secureDialed(socket, address);
-                  socket.pipeline().addLast(new PrefaceHandler(new DialedHost(loop, channel)));
+                  socket
+                      .pipeline()
+                      .addLast(
+                          new PrefaceHandler(
+                              new DialedHost(
+                                  loop, connection, () -> security.authenticateDialed(socket))));
                 }))
             .register();
     // On the loop's own thread, registration completes inside the call.
@@ -102,20 +110,25 @@ final class Dialer {
         });
   }
 
-  private record DialedHost(Loop loop, FrameChannel channel) implements PrefaceHandler.Host {
+  private record DialedHost(
+      Loop loop, NettyConnection connection, Supplier<Caller> authenticateServer)
+      implements PrefaceHandler.Host {
     @Override
     public Loop admitLane(Lane lane) {
+      if (!connection.getLane().isClient()) {
+        connection.setCaller(authenticateServer.get());
+      }
       return loop;
     }
 
     @Override
     public FrameChannel openChannel(Lane lane) {
-      return channel;
+      return connection.getChannel();
     }
 
     @Override
     public void onTlsFailure(BatonException failure) {
-      channel.reportTlsFailure(failure);
+      connection.getChannel().reportTlsFailure(failure);
     }
   }
 

@@ -24,7 +24,7 @@ final class NettyConnection implements Connection {
 
   private final String description;
   private final Lane lane;
-  private final Caller caller;
+  private volatile Caller caller;
   private final IoWorker worker;
   private final FrameCodec frames;
   private final ConnectionListener listener;
@@ -63,6 +63,11 @@ final class NettyConnection implements Connection {
 
   Lane getLane() {
     return lane;
+  }
+
+  /** Sets who has answered a dialed connection, before its first message is delivered. */
+  void setCaller(Caller server) {
+    caller = server;
   }
 
   FrameChannel getChannel() {

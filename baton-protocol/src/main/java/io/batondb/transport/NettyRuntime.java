@@ -319,9 +319,7 @@ public final class NettyRuntime implements AutoCloseable {
             ? ownerWorker
             : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
     var connection = new NettyConnection(address, lane, null, worker, frames, listener);
-    worker
-        .getLoop()
-        .runInLoop(() -> dialer.dial(address, worker.getLoop(), connection.getChannel()));
+    worker.getLoop().runInLoop(() -> dialer.dial(address, worker.getLoop(), connection));
     return connection;
   }
 

@@ -99,8 +99,12 @@ final class TlsHandlers {
     }
   }
 
+  boolean isServer() {
+    return serverPairs.size() == 1;
+  }
+
   String getServerPair() {
-    if (serverPairs.size() != 1) {
+    if (!isServer()) {
       throw BatonException.invalid(
           "the certificate in tlsDirectory=%s has permission=server in pairs=%s; a server needs it in exactly one",
           directory.getPath(), serverPairs);

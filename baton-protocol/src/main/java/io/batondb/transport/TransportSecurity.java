@@ -144,4 +144,10 @@ public final class TransportSecurity {
   public Caller authenticate(Channel socket) {
     return handlers == null ? Caller.UNRESTRICTED : handlers.authenticate(socket);
   }
+
+  /** Like {@link #authenticate}, for the server that has answered a dialed {@code socket}. */
+  Caller authenticateDialed(Channel socket) {
+    // Permissions are relative to the pair of a server.
+    return handlers == null || handlers.isServer() ? authenticate(socket) : Caller.ANONYMOUS;
+  }
 }

@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.RaftMessage;
 import java.util.BitSet;
 import java.util.List;
@@ -22,8 +23,19 @@ public sealed interface PeerMessage extends Message {
     int partition();
   }
 
-  /** The first message of a connection. {@code generation} is that of the sender's disk. */
-  record Hello(String pairId, int serverId, DiskHistory disk, long generation, ServerInfo recipient)
+  /**
+   * The first message of a connection, and the first answer on one that it offers.
+   *
+   * @param generation that of the sender's disk
+   * @param offeredLane the connection's lane, if the recipient is to send its own messages on it
+   */
+  record Hello(
+      String pairId,
+      int serverId,
+      DiskHistory disk,
+      long generation,
+      ServerInfo recipient,
+      @Nullable Lane offeredLane)
       implements PeerMessage {}
 
   /**

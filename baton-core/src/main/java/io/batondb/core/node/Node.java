@@ -19,7 +19,6 @@ import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.core.node.metrics.RequestTracker;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Feature;
 import io.batondb.protocol.Message;
@@ -41,24 +40,19 @@ import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The state machine of one storage server, without I/O. Every call is made on the scheduler's
  * thread. An exception that escapes a call is a violated invariant, and the process must halt.
  */
 public final class Node implements ConnectionListener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
   private static final Duration CLIENT_PERCENT_INTERVAL = Duration.ofMillis(250);
 
   private final String serverName;
@@ -67,7 +61,6 @@ public final class Node implements ConnectionListener {
   private final MetadataCache metadata = new MetadataCache();
   private final Supplier<@Nullable PairView> views = metadata::findView;
   private final Subscriptions subscriptions;
-  private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
   private final ForwardingSessions forwardingSessions;
   private final RequestTracker requests;
   private final ResponseBudget responseBudget;
@@ -182,7 +175,7 @@ public final class Node implements ConnectionListener {
     diskRegistration = registration;
     running =
         new RunningNode(
-            self, settings, environment, metadata, subscriptions, registration, requests);
+            self, settings, environment, metadata, subscriptions, registration, requests, this);
     running.start();
     running.onViewChanged(metadata.getView());
     running.respondToSubscriptions();
@@ -382,10 +375,7 @@ public final class Node implements ConnectionListener {
             ErrorCode.UNAVAILABLE,
             "server=" + serverName + " is starting, and waits for the role store");
       } else if (request instanceof PeerMessage.DiskQuery query) {
-        boolean connected =
-            peersByConnection.values().stream()
-                .anyMatch(peer -> peer.serverId() == query.server().id());
-        responder.respond(running.handleDiskQuery(query, connected));
+        responder.respond(running.handleDiskQuery(query));
       } else {
         request.getFeature().requireActiveAt(metadata.getCatalog().featureLevel());
         running.handleRequest(request, responder);
@@ -401,50 +391,28 @@ public final class Node implements ConnectionListener {
         startGuard.recordContact(hello.pairId(), hello.recipient());
       }
       connection.close();
-    } else if (running.isKnownPeer(hello)) {
-      DiskObservation objection = running.getWitness().admitRun(hello);
-      if (objection == null) {
-        peersByConnection.put(connection, hello);
-        running.recordPeerConnection(hello.serverId());
-      } else {
-        connection.send(new PeerMessage.DiskObjection(objection));
-        connection.close();
-      }
     } else {
-      String cause =
-          "serverId=%d of pairId=%s is not a peer of server=%s"
-              .formatted(hello.serverId(), Diagnostics.describeValue(hello.pairId()), serverName);
-      LOGGER.debug("refused a connection: {}", cause);
-      refuseConnection(connection, cause);
+      running.getPeerSessions().receiveHello(connection, hello);
     }
   }
 
   private void handlePeerMessage(Connection connection, Message message) {
-    PeerMessage.Hello sender = peersByConnection.get(connection);
-    if (running != null && sender != null && running.isKnownPeer(sender)) {
-      if (running.getWitness().isLatest(sender)) {
-        running.handlePeerMessage(sender, message);
-      } else {
-        // If the sender still runs, its next hello gets the objection.
-        connection.close();
-      }
-    } else {
-      refuseConnection(
-          connection,
-          "%s must be sent in an envelope, or by a server"
-              .formatted(message.getClass().getSimpleName()));
+    if (running == null) {
+      PeerSessions.refuseMessage(connection, message);
+      return;
     }
-  }
-
-  private static void refuseConnection(Connection connection, String cause) {
-    connection.send(new Failure(ErrorCode.INVALID_REQUEST, cause));
-    connection.close();
+    PeerMessage.Hello sender = running.getPeerSessions().authenticateSender(connection, message);
+    if (sender != null) {
+      running.handlePeerMessage(sender, message);
+    }
   }
 
   @Override
   public void onClose(Connection socket) {
     Connection connection = forwardingSessions.removeSession(socket);
-    peersByConnection.remove(connection);
+    if (running != null) {
+      running.getPeerSessions().removeConnection(connection);
+    }
     responseBudget.removeConnection(connection);
     subscriptions.removeSubscription(connection);
   }

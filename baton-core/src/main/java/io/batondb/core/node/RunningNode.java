@@ -64,6 +64,7 @@ import io.batondb.protocol.message.ChangeRequest;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.LeaseRequest;
 import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.runtime.ConnectionListener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +109,7 @@ final class RunningNode {
   private final DiskGuard diskGuard;
   private final RestartGuard restartGuard;
   private final DiskWitness witness = new DiskWitness();
+  private final PeerSessions peerSessions;
   private final ChangeBarrier changeBarrier;
   private final AdminService adminService;
   private final RecoveryService recovery;
@@ -130,7 +132,8 @@ final class RunningNode {
       MetadataCache metadata,
       Subscriptions subscriptions,
       DiskRegistration registration,
-      RequestTracker requests) {
+      RequestTracker requests,
+      ConnectionListener receiver) {
     this.requests = requests;
 
     this.subscriptions = subscriptions;
@@ -142,7 +145,9 @@ final class RunningNode {
             controlEnvironment,
             metadata,
             this::reportUnreachable,
-            this::handleObjection);
+            this::handleObjection,
+            receiver);
+    peerSessions = new PeerSessions(self.name(), peers, witness);
     this.environment = environment;
     context =
         ControlContext.create(self, settings, controlEnvironment, metadata, peers, registration);
@@ -341,8 +346,7 @@ final class RunningNode {
         context.metadata().getRoles().getFirstIntactEpoch(context.getCluster()));
   }
 
-  /** {@code connected} says whether the queried server has a connection to this one. */
-  PeerMessage.DiskResponse handleDiskQuery(PeerMessage.DiskQuery query, boolean connected) {
+  PeerMessage.DiskResponse handleDiskQuery(PeerMessage.DiskQuery query) {
     if (!query.pairId().equals(context.metadata().getTopology().pairId())) {
       throw BatonException.invalid(
           "pairId=%s is not the pair of server=%s",
@@ -350,7 +354,7 @@ final class RunningNode {
     }
     int serverId = query.server().id();
     return new PeerMessage.DiskResponse(
-        connected && context.peers().isAlive(serverId),
+        peerSessions.isConnected(serverId) && context.peers().isAlive(serverId),
         witness.getObservations(serverId),
         context.peers().listUnresponsiveServerIds());
   }
@@ -367,12 +371,8 @@ final class RunningNode {
     return witness;
   }
 
-  boolean isKnownPeer(PeerMessage.Hello hello) {
-    return context.peers().isKnown(hello);
-  }
-
-  void recordPeerConnection(int serverId) {
-    context.peers().endReconnectDelay(serverId);
+  PeerSessions getPeerSessions() {
+    return peerSessions;
   }
 
   void handlePeerMessage(PeerMessage.Hello sender, Message message) {
@@ -395,6 +395,7 @@ final class RunningNode {
           replica.receive(serverId, forPartition);
         }
       }
+      case PeerMessage.DiskObjection objection -> handleObjection(objection.observation());
       case Probe probe -> context.peers().getDetector().recordProbe(serverId, probe);
       case PeerMessage.Heartbeat heartbeat -> {
         witness.recordSequence(serverId, heartbeat.durableSequence());

@@ -102,7 +102,13 @@ public final class ServerFixture {
     runId = registration.getIdentity().runs().getLast().id();
     var peers =
         new PeerNetwork(
-            self, registration.getIdentity(), controlEnvironment, metadata, _ -> {}, _ -> {});
+            self,
+            registration.getIdentity(),
+            controlEnvironment,
+            metadata,
+            _ -> {},
+            _ -> {},
+            new Node(self.name(), NodeSettings.DEFAULT, environment));
     context =
         ControlContext.create(
             self, NodeSettings.DEFAULT, controlEnvironment, metadata, peers, registration);

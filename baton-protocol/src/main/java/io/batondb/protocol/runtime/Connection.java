@@ -33,7 +33,8 @@ public interface Connection {
   long getProgressCount();
 
   /**
-   * Returns who has opened an accepted connection, and {@link Caller#ANONYMOUS} for a dialed one.
+   * Returns who has opened an accepted connection. For a dialed one between servers, it returns who
+   * has answered, once a message has arrived, and otherwise {@link Caller#ANONYMOUS}.
    */
   Caller getCaller();
 

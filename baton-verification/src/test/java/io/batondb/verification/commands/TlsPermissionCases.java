@@ -253,7 +253,8 @@ abstract class TlsPermissionCases {
               sendMessage(
                   thirdServer,
                   lane,
-                  new PeerMessage.Hello("any", 2, new DiskHistory(1, List.of()), 1, ANY_SERVER)))
+                  new PeerMessage.Hello(
+                      "any", 2, new DiskHistory(1, List.of()), 1, ANY_SERVER, null)))
           .as("lane=%s", lane)
           .matches(TlsPermissionCases::isForbidden);
     }

@@ -5,16 +5,11 @@ import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.runtime.Connection;
-import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.protocol.runtime.StallDetector;
-import io.batondb.protocol.runtime.Transport;
-import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,33 +17,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Another server of the pair: this server's outgoing connections to it, and what its last heartbeat
- * said.
+ * Another server of the pair: this server's connections to it, and what its last heartbeat said.
  */
 public final class Peer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
   private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /**
-   * After a network outage, a new connection recovers sooner than one whose retransmission timer
-   * has backed off.
-   */
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
   /** Beyond this count, a new document waits until a heartbeat shows that it is still needed. */
   private static final int MAX_UNCONFIRMED_DOCUMENT_COUNT = 2;
 
+  /** The lanes with frequent messages in both directions. */
+  private static final Set<Lane> SHARED_LANES = Set.of(Lane.RAFT, Lane.CONTROL);
+
   private final ServerInfo server;
   private final Scheduler scheduler;
   private final WaitClock waitClock;
-  private final List<Channel> channels;
+  private final List<PeerChannel> channels;
 
   /**
    * A second CONTROL connection. On a saturated link a document takes seconds, for which no
    * heartbeat may wait.
    */
-  private final Channel documentChannel;
+  private final PeerChannel documentChannel;
 
   private PeerMessage.@Nullable Heartbeat heartbeat;
   private long heardAtNanos;
@@ -74,14 +64,17 @@ public final class Peer {
     waitClock = environment.waitClock();
     heardAtMillis = waitClock.getMillis();
     heardAtNanos = scheduler.getNanoTime();
-    documentChannel = new Channel(Lane.CONTROL, handshake, environment.transport(), () -> {});
+    documentChannel =
+        new PeerChannel(server, Lane.CONTROL, false, handshake, environment, () -> {});
     channels =
         Stream.of(Lane.values())
             .map(lane ->
-                new Channel(
+                new PeerChannel(
+                    server,
                     lane,
+                    SHARED_LANES.contains(lane) && handshake.getServerId() < server.id(),
                     handshake,
-                    environment.transport(),
+                    environment,
                     lane == Lane.RAFT ? onDisconnect : () -> {}))
             .toList();
   }
@@ -99,7 +92,7 @@ public final class Peer {
 
   /** Sends a document that has just been committed, unless earlier ones fill the link. */
   void sendNewDocument(Message document) {
-    if (documentChannel.unconfirmedCount < MAX_UNCONFIRMED_DOCUMENT_COUNT) {
+    if (documentChannel.getUnconfirmedCount() < MAX_UNCONFIRMED_DOCUMENT_COUNT) {
       documentChannel.sendWithConfirmation(document);
     }
   }
@@ -109,15 +102,14 @@ public final class Peer {
    * each heartbeat would queue another copy.
    */
   void sendMissingDocuments(List<Message> documents) {
-    if (documentChannel.unconfirmedCount == 0 && !documents.isEmpty()) {
+    if (documentChannel.getUnconfirmedCount() == 0 && !documents.isEmpty()) {
       documents.forEach(documentChannel::sendWithConfirmation);
     }
   }
 
   /** Returns whether the connection of {@code lane} is open, and its send queue is full. */
   boolean isCongested(Lane lane) {
-    Connection connection = channels.get(lane.ordinal()).connection;
-    return connection != null && !connection.isWritable();
+    return channels.get(lane.ordinal()).isCongested();
   }
 
   boolean isWritable(Lane lane) {
@@ -220,92 +212,42 @@ public final class Peer {
 
   /** Closes each connection that has stalled. The next message opens its replacement. */
   void closeStalledConnections() {
-    channels.forEach(Channel::closeIfStalled);
-    documentChannel.closeIfStalled();
+    for (PeerChannel channel : channels) {
+      closeIfStalled(channel);
+    }
+    closeIfStalled(documentChannel);
   }
 
-  void endReconnectDelay() {
-    channels.forEach(channel -> channel.retryAtNanos = scheduler.getNanoTime());
+  private void closeIfStalled(PeerChannel channel) {
+    if (channel.closeIfStalled() && !isUnresponsive()) {
+      stallCount++;
+      LOGGER.warn(
+          "replacing the {} connection to server={}: no progress for {} ms, although the server is alive",
+          channel.getLane(),
+          server.name(),
+          PeerChannel.STALL_TIMEOUT.toMillis());
+    }
+  }
+
+  /**
+   * Records that the server has identified itself on {@code connection}, which it may have offered
+   * for this server's messages of {@code offeredLane}.
+   */
+  public void recordConnection(Connection connection, @Nullable Lane offeredLane) {
+    // The server is running, so the answer to its first message need not be dropped.
+    channels.forEach(PeerChannel::endReconnectDelay);
+    if (offeredLane != null && SHARED_LANES.contains(offeredLane)) {
+      channels.get(offeredLane.ordinal()).adoptConnection(connection);
+    }
+  }
+
+  /** Records the end of a connection that was passed to {@link #recordConnection}. */
+  public void recordClose(Connection connection) {
+    channels.forEach(channel -> channel.handleClose(connection));
   }
 
   void close() {
-    channels.forEach(Channel::close);
+    channels.forEach(PeerChannel::close);
     documentChannel.close();
-  }
-
-  /** The connection of one lane. It carries messages in one direction only. */
-  private final class Channel implements ConnectionListener {
-    private final Lane lane;
-    private final Handshake handshake;
-    private final Transport transport;
-    private final Runnable onDisconnect;
-    private final StallDetector stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
-    private @Nullable Connection connection;
-    private long retryAtNanos;
-    private int unconfirmedCount;
-
-    Channel(Lane lane, Handshake handshake, Transport transport, Runnable onDisconnect) {
-      this.lane = lane;
-      this.handshake = handshake;
-      this.transport = transport;
-      this.onDisconnect = onDisconnect;
-    }
-
-    /** Returns the connection, opening one if needed, or null between attempts. */
-    @Nullable Connection getConnection() {
-      if (connection == null && scheduler.getNanoTime() >= retryAtNanos) {
-        retryAtNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
-        stallDetector.restartTimeout();
-        connection = transport.connect(server.address(), lane, this);
-        connection.send(handshake.createHello(server));
-      }
-      return connection;
-    }
-
-    /** The response to a ping confirms the arrival of all that precedes it. */
-    void sendWithConfirmation(Message message) {
-      Connection current = getConnection();
-      if (current != null) {
-        unconfirmedCount++;
-        current.send(message);
-        current.send(new Envelope(unconfirmedCount, new Ping()));
-      }
-    }
-
-    void closeIfStalled() {
-      if (connection != null && stallDetector.detectStall(connection.getProgressCount())) {
-        if (!isUnresponsive()) {
-          stallCount++;
-          LOGGER.warn(
-              "replacing the {} connection to server={}: no progress for {} ms, although the server is alive",
-              lane,
-              server.name(),
-              STALL_TIMEOUT.toMillis());
-        }
-        connection.close();
-      }
-    }
-
-    void close() {
-      if (connection != null) {
-        connection.close();
-      }
-    }
-
-    @Override
-    public void onMessage(Connection source, Message message) {
-      if (message instanceof Envelope) {
-        unconfirmedCount--;
-      } else if (message instanceof PeerMessage.DiskObjection objection) {
-        handshake.handleObjection(objection);
-      }
-    }
-
-    @Override
-    public void onClose(Connection closed) {
-      unconfirmedCount = 0;
-      connection = null;
-      onDisconnect.run();
-    }
   }
 }

@@ -19,6 +19,7 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,20 +53,24 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
   private long topologyVersion;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
-  /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
+  /**
+   * @param onDisconnect gets the id of a server to which Raft messages may have been lost
+   * @param receiver gets the peers' messages on the connections that this server has offered
+   */
   public PeerNetwork(
       ServerInfo self,
       DiskIdentity disk,
       ControlEnvironment environment,
       MetadataCache metadata,
       IntConsumer onDisconnect,
-      Consumer<DiskObservation> onObjection) {
+      Consumer<DiskObservation> onObjection,
+      ConnectionListener receiver) {
     this.self = self;
     this.environment = environment;
     this.metadata = metadata;
     definitions = new DefinitionExchange(metadata);
     this.onDisconnect = onDisconnect;
-    handshake = new Handshake(metadata.getTopology().pairId(), disk, onObjection);
+    handshake = new Handshake(metadata.getTopology().pairId(), disk, onObjection, receiver);
     runId = disk.toHistory().getCurrentRun().id();
     detector = new FailureDetector(self.id(), runId, environment.scheduler()::getNanoTime);
     successors = new SuccessorRanking(detector);
@@ -360,17 +365,7 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
     return heartbeat == null ? DiskSpace.UNLIMITED : heartbeat.diskSpace();
   }
 
-  /**
-   * A peer that has connected is running, so the answer to its first message need not be dropped.
-   */
-  public void endReconnectDelay(int serverId) {
-    Peer peer = findPeer(serverId);
-    if (peer != null) {
-      peer.endReconnectDelay();
-    }
-  }
-
-  /** Replaces every outgoing connection with one that names the renewed {@code disk}. */
+  /** Replaces every connection with one that names the renewed {@code disk}. */
   public void reconnectAs(DiskIdentity disk) {
     handshake.setDisk(disk);
     peers.values().forEach(Peer::close);

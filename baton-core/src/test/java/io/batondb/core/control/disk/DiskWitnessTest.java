@@ -136,6 +136,6 @@ class DiskWitnessTest {
   }
 
   private static PeerMessage.Hello createHello(DiskHistory history) {
-    return new PeerMessage.Hello("pair", SERVER_ID, history, 1, WITNESS);
+    return new PeerMessage.Hello("pair", SERVER_ID, history, 1, WITNESS, null);
   }
 }
