@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import java.util.function.Predicate;
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -114,7 +115,11 @@ class SalvageScenarioTest {
   }
 
   private void damageReplicas(List<SimulatedServer> servers) {
-    servers.forEach(server -> server.damageRows(partition));
+    damageReplicas(servers, _ -> true);
+  }
+
+  private void damageReplicas(List<SimulatedServer> servers, Predicate<Integer> isDamagedTable) {
+    servers.forEach(server -> server.damageRows(partition, isDamagedTable));
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(Scenario.getStatus(simulation).problems())
         .filteredOn(problem -> problem.kind() == Problem.Kind.DAMAGED_REPLICA)
@@ -196,10 +201,14 @@ class SalvageScenarioTest {
   }
 
   private void damageEveryCopy() {
+    damageEveryCopy(_ -> true);
+  }
+
+  private void damageEveryCopy(Predicate<Integer> isDamagedTable) {
     // Even a damaged leader of west would send the whole stream, which is still in its log.
     Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::kill);
-    damageReplicas(simulation.getPair().getServers(EAST));
+    damageReplicas(simulation.getPair().getServers(EAST), isDamagedTable);
   }
 
   private void emptyPartition() {
@@ -222,7 +231,8 @@ class SalvageScenarioTest {
             ((WriteResponse) writeRow(value, RowBlock.NO_VERSION)).receipt().version()
                 > router.getScheduler().getWallMicros() + offset.toMillis() * 500);
     setClockOffsets(Duration.ZERO);
-    damageEveryCopy();
+    // Simulated damage covers a whole table, and the row must stay readable.
+    damageEveryCopy(tableId -> tableId != catalog.getTable("target").id());
     var salvaged =
         (SalvageRequest.Response) salvagePage(simulation.getPair().getServers(EAST).getFirst());
     RowBlock.Reader row = salvaged.page().rows().createReader();

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.cluster;
 
+import java.util.function.Predicate;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.control.disk.DuplicateServerException;
@@ -261,10 +262,15 @@ public final class SimulatedServer {
    * there is one.
    */
   public void damageRows(int partition) {
+    damageRows(partition, _ -> true);
+  }
+
+  /** Like {@link #damageRows(int)}, in a table whose id {@code isSelected}. */
+  public void damageRows(int partition, Predicate<Integer> isSelected) {
     AppliedLog log = incarnation == null ? null : incarnation.node().findLog(partition);
     if (incarnation != null && log != null) {
       int keyspace = log.getKeyspaces().getLive();
-      List<Integer> tableIds = incarnation.rowStore().listTables(keyspace);
+      List<Integer> tableIds = incarnation.rowStore().listTables(keyspace).stream().filter(isSelected).toList();
       if (!tableIds.isEmpty()) {
         incarnation
             .rowStore()
