@@ -1,6 +1,5 @@
 package io.batondb.verification.simulation;
 
-import java.util.function.Predicate;
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -39,6 +38,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

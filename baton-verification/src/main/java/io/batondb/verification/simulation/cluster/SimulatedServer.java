@@ -1,6 +1,5 @@
 package io.batondb.verification.simulation.cluster;
 
-import java.util.function.Predicate;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.control.disk.DuplicateServerException;
@@ -31,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One server: a machine, its disk, and the production {@link Node} while a process runs. */
@@ -270,7 +270,8 @@ public final class SimulatedServer {
     AppliedLog log = incarnation == null ? null : incarnation.node().findLog(partition);
     if (incarnation != null && log != null) {
       int keyspace = log.getKeyspaces().getLive();
-      List<Integer> tableIds = incarnation.rowStore().listTables(keyspace).stream().filter(isSelected).toList();
+      List<Integer> tableIds =
+          incarnation.rowStore().listTables(keyspace).stream().filter(isSelected).toList();
       if (!tableIds.isEmpty()) {
         incarnation
             .rowStore()
