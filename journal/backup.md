@@ -9,6 +9,7 @@ Only the chosen designs were built. The others lost on the reasoning below, not 
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
+| A leader changes during a base copy | The former leader finishes it from its snapshot, and the new one begins none while the listing shows more parts. A copy takes 8 to 16 minutes at 30 TB, and starved hosts move a leadership about every two. With a change every 6 s, a simulated copy of 20 s had never ended. | Continuing by key from the new leader's snapshot: it would survive a crash too, but a copy of several points needs rules for lost tails, reclaimed tombstones and reverts. |
 | What is stored | The stream's records unchanged, and base copies as row blocks. The owner thread decodes nothing, and the hash chain proves that nothing is missing. | The row store's files: faster, but they tie the backup to one format and partition count. Decoded changes: a second pass over every row, and a revert needs the producer. |
 | Who may write | Any leader, without a lock. Names hold epoch, position and checksum, and the reader picks a path. | A lease or a conditional put per partition: a shared directory has neither, and a paused writer would defeat it. |
 | How the other cluster knows what log to keep | It lists the location every 20 s. That also proves that it can take over. | A field in the progress reports: a change of the hottest message between sites, for a feature that may be unused. |
@@ -41,8 +42,8 @@ Only the chosen designs were built. The others lost on the reasoning below, not 
 
 ## Next steps
 
-1. Measure p99 with the Standby on other machines, and a base copy and a restore at full size and on a remote S3. Nothing above 6 million rows has run.
-2. A base copy starts again when its partition's leader changes. That is 8 to 16 minutes of work at 30 TB; parts could be continued by key.
+1. Restore from a store that is faster than one MinIO server, which probably limited the run at full size to 38,000 rows/s per server. Nothing above 40 million rows has run.
+2. A base copy starts again when its server restarts, or the roles change. That is 8 to 16 minutes of work at 30 TB.
 3. Idle partitions upload their heartbeats every 15 s, and an unchanged partition is copied again every day.
 4. `backup verify` cannot tell a deleted oldest base copy from an expired one once the backup is older than its retention.
 5. The random backup scenario has no accidents (restored disks, `recover`); only scripted scenarios have.

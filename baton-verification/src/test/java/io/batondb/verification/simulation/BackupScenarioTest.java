@@ -5,6 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
 import io.batondb.producer.backup.BackupSession;
 import io.batondb.producer.backup.Backups;
@@ -21,13 +22,17 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** A backup through role changes, lost servers and an unreachable location. */
 final class BackupScenarioTest extends BackupFixture {
@@ -88,6 +93,53 @@ final class BackupScenarioTest extends BackupFixture {
     simulation.finishAndVerify();
 
     assertExactRestores(requireContinuousBackup(startMillis), 2);
+  }
+
+  /** A copy takes about 20 s, and each server of the Standby loses its leaderships every 6 s. */
+  @SeededTest
+  void baseCopiesOutlastTheirLeaderships(long seed) {
+    NodeSettings defaults = NodeSettings.DEFAULT;
+    // The cache's size determines that of a part.
+    var settings =
+        new NodeSettings(
+            defaults.raft(),
+            defaults.checkpointInterval(),
+            16 << 10,
+            defaults.shipInterval(),
+            defaults.maxPushBytes(),
+            defaults.streamWindowBytes(),
+            defaults.logBudgetBytes(),
+            defaults.diskReserveBytes(),
+            defaults.rebuildDelay(),
+            defaults.tombstoneGrace(),
+            2 << 10,
+            defaults.cursors());
+    var events = new EventQueue(seed);
+    startSimulation(new Simulation(events, DeploymentSettings.DEFAULT.withNode(settings)));
+    Scenario.writeKeys(
+        simulation,
+        IntStream.range(0, 2000).mapToObj(index -> new RowKey("key" + index, 0)).toList(),
+        ClientWorkload::put);
+    List<SimulatedServer> standby = simulation.getPair().getServers(WEST);
+    Duration faultTime = Duration.ofSeconds(90);
+    for (int second = 0; second < faultTime.toSeconds(); second += 2) {
+      SimulatedProcess process =
+          Objects.requireNonNull(
+              standby.get(second / 2 % standby.size()).getMachine().findProcess());
+      events.schedule(
+          Duration.ofSeconds(second),
+          () -> events.schedule(Duration.ofMillis(800), process.pause()::cancel));
+    }
+
+    long startMillis = getTimeMillis();
+    long restoreMillis = startBackup().getRestorePointMillis();
+
+    assertThat(Duration.ofMillis(getTimeMillis() - startMillis))
+        .isBetween(Duration.ofSeconds(15), faultTime);
+    simulation.runFor(faultTime);
+    assertExactRestores(requireContinuousBackup(restoreMillis), 1);
+    assertThat(getObjects().keySet().stream().filter(name -> name.contains("-base-")))
+        .hasSizeLessThan(2 * simulation.getPair().getPartitionCount());
   }
 
   @SeededTest

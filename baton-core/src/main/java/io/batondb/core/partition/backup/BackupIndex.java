@@ -189,11 +189,7 @@ final class BackupIndex {
             .filter(base -> base.timeMillis() <= startTimeMillis)
             .findFirst()
             .orElse(null);
-    Set<Long> baseIds =
-        objects.stream()
-            .filter(Base.class::isInstance)
-            .map(base -> ((Base) base).id())
-            .collect(Collectors.toSet());
+    Set<Long> baseIds = listBaseIds();
     return objects.stream()
         .filter(object ->
             (kept != null && isReplacedBy(object, kept))
@@ -203,6 +199,24 @@ final class BackupIndex {
                     && BackupObject.ORDER.compare(part, bases.getLast()) < 0))
         .sorted(Comparator.comparing(object -> !(object instanceof Base)))
         .toList();
+  }
+
+  private Set<Long> listBaseIds() {
+    return objects.stream()
+        .filter(Base.class::isInstance)
+        .map(base -> ((Base) base).id())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the number of parts without a manifest that follow the last base copy. */
+  long countUnfinishedParts() {
+    Set<Long> baseIds = listBaseIds();
+    return objects.stream()
+        .filter(object ->
+            object instanceof Part part
+                && !baseIds.contains(part.baseId())
+                && (bases.isEmpty() || BackupObject.ORDER.compare(part, bases.getLast()) > 0))
+        .count();
   }
 
   private static boolean isReplacedBy(BackupObject object, Base base) {

@@ -56,6 +56,7 @@ public final class BackupService implements ProblemSource {
   /** Runs every 200 ms. */
   public void advance() {
     uploads.getCatalogs().advance();
+    uploads.closeFormerChains();
     tasks.removeAbandonedTasks();
   }
 

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * Standby. The other leader only watches the location, to know what log it must keep for a role
  * change. If the location stops advancing, it uploads what the Standby has confirmed. No lock is
  * needed: {@link BackupIndex} accepts the objects of any number of leaders.
+ *
+ * <p>A base copy takes minutes, and a leadership may move more often. So a former leader finishes
+ * its copy, and the new one begins none while it sees that copy grow.
  */
 public final class PartitionBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionBackup.class);
@@ -44,6 +47,9 @@ public final class PartitionBackup {
 
   /** For this many upload intervals, a writer without the needed log waits for the other leader. */
   private static final int HANDOVER_INTERVAL_COUNT = 4;
+
+  /** A former leader's base copy that stores no part for this many upload intervals is dead. */
+  private static final int BASE_WAIT_INTERVAL_COUNT = 2;
 
   private final Uploads uploads;
   private final ShardContext context;
@@ -65,6 +71,8 @@ public final class PartitionBackup {
   private long flushTimeMillis;
   private long nextListingAtMillis;
   private long truncatedAtMillis = -1;
+  private long unfinishedPartCount;
+  private boolean awaitsFormerLeader;
   private boolean listing;
   private boolean writerStalled;
   private @Nullable String listingError;
@@ -80,7 +88,10 @@ public final class PartitionBackup {
       List<Cut> reportedCuts) {}
 
   private record Listing(
-      List<SegmentChain.Start> starts, List<TimeRange> ranges, List<BackupObject> expired) {}
+      List<SegmentChain.Start> starts,
+      List<TimeRange> ranges,
+      List<BackupObject> expired,
+      long unfinishedPartCount) {}
 
   PartitionBackup(
       Uploads uploads,
@@ -195,6 +206,7 @@ public final class PartitionBackup {
     scope = next;
     storedPosition = 0;
     lastSeenSegment = null;
+    unfinishedPartCount = 0;
     writerStalled = false;
     listingError = null;
     truncatedAtMillis = -1;
@@ -221,7 +233,7 @@ public final class PartitionBackup {
       return;
     }
     current.requestFlush(flushTimeMillis);
-    if (currentScope.writer()) {
+    if (currentScope.writer() && !awaitsFormerLeader) {
       current.startBaseIfDue(settings.baseIntervalMillis());
     }
     current.uploadSegmentIfDue(settings.uploadIntervalMillis());
@@ -336,7 +348,8 @@ public final class PartitionBackup {
               .toList(),
           TimeRange.intersectRanges(
               List.of(remaining.listRanges(), objects.getMetadata().listCatalogRange())),
-          List.copyOf(expired));
+          List.copyOf(expired),
+          remaining.countUnfinishedParts());
     };
   }
 
@@ -360,6 +373,8 @@ public final class PartitionBackup {
         .mapToLong(SegmentChain.Start::timeMillis)
         .min()
         .ifPresent(timeMillis -> storedTimeMillis = timeMillis);
+    awaitsFormerLeader = result.unfinishedPartCount() > unfinishedPartCount;
+    unfinishedPartCount = result.unfinishedPartCount();
     nextListingAtMillis =
         context.getMonotonicMillis() + (current.writer() ? drawListingDelayMillis(settings) : 0);
     continueFallback(current, settings, false);
@@ -405,6 +420,9 @@ public final class PartitionBackup {
 
   /** A listing delays the partition's uploads, so those of a server must not coincide. */
   private long drawListingDelayMillis(BackupSettings settings) {
+    if (awaitsFormerLeader) {
+      return BASE_WAIT_INTERVAL_COUNT * settings.uploadIntervalMillis();
+    }
     long maxMillis = Math.min(MAX_PRUNING_INTERVAL_MILLIS, settings.retentionMillis() / 4);
     return context.scheduler().getRandom().nextLong(maxMillis / 2, maxMillis);
   }
@@ -468,8 +486,13 @@ public final class PartitionBackup {
                 : storedTimeMillis));
   }
 
-  /** Ends the backup when the leadership ends. */
+  /** Ends the backup when the leadership ends, except for a base copy. */
   public void close() {
+    Scope lastScope = scope;
+    if (chain != null && lastScope != null && chain.stopSegments()) {
+      uploads.continueBaseCopy(chain, () -> lastScope.equals(findCurrentScope()));
+      chain = null;
+    }
     changeScope(null);
     onClosed.accept(this);
   }

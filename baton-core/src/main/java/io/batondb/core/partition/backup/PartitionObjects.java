@@ -106,7 +106,14 @@ final class PartitionObjects {
         content, Integer.BYTES, content.length - Integer.BYTES, ByteBuffer.wrap(content).getInt());
   }
 
+  /**
+   * @throws BatonException CONFLICT if a later copy has finished first, and its leader has begun to
+   *     delete the parts of this one
+   */
   void writeBase(Base base, List<Integer> tableIds) {
+    if (base.partCount() > 0 && !hasObject(base.getPart(0))) {
+      throw BatonException.conflict("object=%s has been deleted", getPath(base.getPart(0)));
+    }
     writeObject(base, Json.encode(new BaseContent(tableIds)));
   }
 

@@ -204,7 +204,6 @@ final class SegmentChain {
   }
 
   void startBaseIfDue(long intervalMillis) {
-
     if (!baseQueued
         && unreachedBaseMillis == 0
         && segmentError == null
@@ -245,6 +244,19 @@ final class SegmentChain {
     unreachedBaseMillis = copyTimeMillis;
     requestFlush(copyTimeMillis);
     adoptBase();
+  }
+
+  /**
+   * Stops the segments, and returns whether a base copy continues until {@link #close}. It needs no
+   * leadership once a stored segment ends at its point.
+   */
+  boolean stopSegments() {
+    closed = true;
+    return baseCopy != null && point.position() >= basePosition;
+  }
+
+  boolean isCopyingBase() {
+    return baseCopy != null;
   }
 
   void close() {

@@ -4,6 +4,9 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.port.BackupStorage;
 import io.batondb.protocol.BackupLocation;
 import io.batondb.protocol.BatonException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -25,8 +28,11 @@ final class Uploads {
   private final WorkQueue listingQueue;
   private final WorkQueue pruningQueue;
   private final CatalogUploader catalogs;
+  private final List<FormerChain> formerChains = new ArrayList<>();
   private long byteCount;
   private long failureCount;
+
+  private record FormerChain(SegmentChain chain, BooleanSupplier isInScope) {}
 
   Uploads(ShardContext context, BackupStorage storage) {
     this.context = context;
@@ -60,6 +66,18 @@ final class Uploads {
 
   CatalogUploader getCatalogs() {
     return catalogs;
+  }
+
+  /** Lets the base copy of a former leader's {@code chain} run while {@code isInScope} holds. */
+  void continueBaseCopy(SegmentChain chain, BooleanSupplier isInScope) {
+    formerChains.add(new FormerChain(chain, isInScope));
+  }
+
+  void closeFormerChains() {
+    formerChains.stream()
+        .filter(former -> !former.isInScope().getAsBoolean())
+        .forEach(former -> former.chain().close());
+    formerChains.removeIf(former -> !former.chain().isCopyingBase());
   }
 
   /** Returns the size at which an object is cut, before compression. */
