@@ -14,17 +14,21 @@ import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.SalvagePage;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +37,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
@@ -189,6 +194,83 @@ final class LegacyMigrationTest {
       disk.restorePower(random);
     }
     verifyMigratedStore(opener);
+  }
+
+  /** What a power loss leaves of RocksDB's changes since the previous operation on the runs. */
+  enum LegacyOutcome {
+    ALL_CHANGES,
+    /** RocksDB does not sync its directory after a deletion. */
+    NO_DELETIONS,
+    /** No rename or deletion, and a part of the bytes of each append. */
+    TORN_APPENDS
+  }
+
+  /** Each loss hits a new copy of the old store, so that no operation is skipped. */
+  @ParameterizedTest
+  @EnumSource
+  void powerLossAtEachOperationOfEitherStoreLosesNothing(LegacyOutcome outcome) throws IOException {
+    var random = new SplittableRandom(outcome.ordinal());
+    Map<String, byte[]> originalFiles = readLegacyFiles();
+    int operationCount = 0;
+    for (boolean opened = false; !opened; operationCount++) {
+      replaceLegacyFiles(originalFiles);
+      var disk = new MemoryRunDirectory();
+      var previousFiles = new AtomicReference<>(originalFiles);
+      disk.setOperationListener(() -> previousFiles.set(readLegacyFiles()));
+      LocalRowStore.DirectoryOpener opener =
+          path -> new SplitRunDirectory(disk, new LocalRunDirectory(path));
+      disk.schedulePowerLoss(operationCount);
+      try (var _ = new StoreDriver(directory, SETTINGS, opener)) {
+        opened = true;
+      } catch (IOException failure) {
+        assertThat(failure).hasMessageContaining("injected power loss");
+      }
+      disk.setOperationListener(() -> {});
+      disk.restorePower(random);
+      Map<String, byte[]> files = readLegacyFiles();
+      switch (outcome) {
+        case ALL_CHANGES -> {}
+        case NO_DELETIONS -> previousFiles.get().forEach(files::putIfAbsent);
+        case TORN_APPENDS -> files = tearAppends(previousFiles.get(), files, random);
+      }
+      replaceLegacyFiles(files);
+
+      verifyMigratedStore(opener);
+    }
+    assertThat(operationCount).isGreaterThan(40);
+  }
+
+  private static Map<String, byte[]> tearAppends(
+      Map<String, byte[]> previousFiles, Map<String, byte[]> files, SplittableRandom random) {
+    Map<String, byte[]> tornFiles = new TreeMap<>(previousFiles);
+    files.forEach((name, bytes) -> {
+      int previousLength = previousFiles.getOrDefault(name, new byte[0]).length;
+      if (bytes.length > previousLength && !name.equals(LegacyStore.CURRENT_FILE)) {
+        tornFiles.put(name, Arrays.copyOf(bytes, random.nextInt(previousLength, bytes.length)));
+      }
+    });
+    return tornFiles;
+  }
+
+  private Map<String, byte[]> readLegacyFiles() {
+    Map<String, byte[]> files = new TreeMap<>();
+    for (String name : directory.toFile().list((_, name) -> LegacyStore.isLegacyFile(name))) {
+      try {
+        files.put(name, Files.readAllBytes(directory.resolve(name)));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return files;
+  }
+
+  private void replaceLegacyFiles(Map<String, byte[]> files) throws IOException {
+    for (String name : directory.toFile().list((_, name) -> LegacyStore.isLegacyFile(name))) {
+      Files.delete(directory.resolve(name));
+    }
+    for (Map.Entry<String, byte[]> file : files.entrySet()) {
+      Files.write(directory.resolve(file.getKey()), file.getValue());
+    }
   }
 
   static IntStream generateSeeds() {

@@ -26,6 +26,8 @@ final class MemoryRunDirectory implements RunDirectory {
   private long prefetchCount;
   private volatile Runnable writeListener = () -> {};
 
+  private Runnable operationListener = () -> {};
+
   private static final class Content {
     byte[] data = new byte[0];
     int length;
@@ -39,6 +41,11 @@ final class MemoryRunDirectory implements RunDirectory {
   /** {@code listener} runs after each write, on the writer's thread and without the monitor. */
   void setWriteListener(Runnable listener) {
     writeListener = listener;
+  }
+
+  /** {@code listener} runs with the monitor, before each change that precedes the power loss. */
+  synchronized void setOperationListener(Runnable listener) {
+    operationListener = listener;
   }
 
   synchronized long getUsedBytes() {
@@ -80,6 +87,10 @@ final class MemoryRunDirectory implements RunDirectory {
     content.data[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
   }
 
+  synchronized void flipBit(String name, int offset) {
+    files.get(name).data[offset] ^= 1;
+  }
+
   /** Returns whether any file has {@code bytes}. */
   synchronized boolean containsBytes(byte[] bytes) {
     for (Content content : files.values()) {
@@ -96,6 +107,7 @@ final class MemoryRunDirectory implements RunDirectory {
     if (operationsUntilPowerLoss-- <= 0) {
       throw new IOException("injected power loss");
     }
+    operationListener.run();
   }
 
   private void applyChange(Consumer<Map<String, Content>> change) throws IOException {
