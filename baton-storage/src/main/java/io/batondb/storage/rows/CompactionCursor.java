@@ -54,12 +54,12 @@ final class CompactionCursor {
           .forEach(mergedRuns::add);
       visitedRuns.stream()
           .filter(run -> !inputs.contains(run))
-          .forEach(run -> references.add(new RunCursor(run, interval, null)));
+          .forEach(run -> references.add(view.openScan(run, interval)));
     }
     seesAllRuns = !mergesRemovals && inputs.size() + references.size() == rowRuns.size();
     merger =
         new RunMerger(
-            mergedRuns.stream().map(run -> new RunCursor(run, interval, null)).toList(),
+            mergedRuns.stream().map(run -> view.openScan(run, interval)).toList(),
             false,
             mergesRemovals);
   }

@@ -29,6 +29,9 @@ final class CompactionPlanner {
   /** Look-ups can make a merge due without any change of the segment. */
   private static final long MAX_CHECK_INTERVAL_MILLIS = 10_000;
 
+  /** One table's garbage unpacks the runs of all, so it does that at most once in this time. */
+  private static final long GARBAGE_UNPACKING_INTERVAL_MILLIS = 60_000;
+
   private final RunCatalog catalog;
   private final MergePolicy policy;
   private final long bufferBytes;
@@ -40,6 +43,9 @@ final class CompactionPlanner {
   private final long erasureDelayMillis;
 
   private long checkedAtMillis;
+
+  /** The segments whose last flush was not packed, as of the latest job. */
+  private int largeSegmentCount;
 
   /** Merges that write one file, with one sync and one manifest. */
   final class Job {
@@ -78,7 +84,7 @@ final class CompactionPlanner {
           || outputBytes + writtenBytes > maxOutputBytes) {
         return false;
       }
-      merge.inputs().forEach(run -> run.compacting = true);
+      segment.setCompacting(merge.inputs(), true);
       tasks.add(
           new CompactionTask(
               segment,
@@ -112,6 +118,10 @@ final class CompactionPlanner {
     }
     List<Edit> edits = new ArrayList<>();
     for (SegmentRuns segment : catalog.getUnplannedSegments()) {
+      if (!segment.mayHaveObsoleteRuns) {
+        continue;
+      }
+      segment.mayHaveObsoleteRuns = false;
       List<Run> obsoleteRuns =
           segment.runs.stream().filter(run -> !run.compacting && isObsolete(segment, run)).toList();
       if (!obsoleteRuns.isEmpty()) {
@@ -137,6 +147,10 @@ final class CompactionPlanner {
    */
   Job planJob(long maxOutputBytes, boolean mayBeLong) {
     var job = new Job(maxOutputBytes, mayBeLong);
+    if (!catalog.getUnplannedSegments().isEmpty()) {
+      largeSegmentCount =
+          (int) catalog.getSegments().stream().filter(segment -> !segment.small).count();
+    }
     for (Iterator<SegmentRuns> segments = catalog.getUnplannedSegments().iterator();
         segments.hasNext() && !job.full; ) {
       if (planSegment(job, segments.next())) {
@@ -153,6 +167,10 @@ final class CompactionPlanner {
   private boolean planSegment(Job job, SegmentRuns segment) {
     boolean planned = true;
     for (List<Run> window : SegmentRuns.groupRuns(segment.runs)) {
+      if (window.getFirst().isPacked()) {
+        planned &= planUnpacking(job, segment, window, needsUnpacking(segment, window));
+        continue;
+      }
       if (window.stream().anyMatch(run -> !run.compacting && isObsolete(segment, run))) {
         planned = false;
         continue;
@@ -164,10 +182,45 @@ final class CompactionPlanner {
           planned &= job.addMerge(segment, new Merge(window, true, Compression.ZSTD));
         }
       }
-      Merge merge = policy.findMerge(window, segment.retention, catalog.getSegments().size());
+      Merge merge =
+          segment.small
+              ? policy.findSmallMerge(window, segment.retention, catalog.getSegments().size())
+              : policy.findMerge(window, segment.retention, largeSegmentCount);
       planned &= merge == null || job.addMerge(segment, merge);
     }
     return planned;
+  }
+
+  private boolean needsUnpacking(SegmentRuns segment, List<Run> packedRuns) {
+    Run oldest = packedRuns.getFirst();
+    return MergePolicy.needsUnpacking(packedRuns, segment.getGarbageShare(oldest))
+        || (segment.getGarbageShare(oldest) > MergePolicy.MAX_GARBAGE_SHARE
+            && hasAge(segment.unpackedAtMillis, GARBAGE_UNPACKING_INTERVAL_MILLIS))
+        || isErasureDue(segment, oldest.getLabel());
+  }
+
+  /**
+   * Follows the segments that have begun to unpack some of {@code packedRuns}. Taking later runs as
+   * well would make those segments follow in turn, without end.
+   *
+   * @param needed whether to begin, if no segment has
+   * @return whether nothing is left to do
+   */
+  private static boolean planUnpacking(
+      Job job, SegmentRuns segment, List<Run> packedRuns, boolean needed) {
+    if (segment.isCompacting(packedRuns.getFirst())) {
+      return true;
+    }
+    List<Run> inputs = new ArrayList<>(packedRuns);
+    inputs.removeIf(run -> !run.getPacking().isUnpackingDue());
+    inputs = inputs.isEmpty() && needed ? packedRuns : inputs;
+    return inputs.isEmpty()
+        || job.addMerge(
+            segment,
+            new Merge(
+                inputs.stream().limit(MergePolicy.MAX_MERGE_WIDTH).toList(),
+                false,
+                Compression.LZ4));
   }
 
   private boolean isErasureDue(SegmentRuns segment, RunDescriptor.Label label) {
@@ -224,14 +277,18 @@ final class CompactionPlanner {
     for (SegmentRuns segment : catalog.getSegments()) {
       for (Run run : segment.runs) {
         if (!job.full
-            && !run.compacting
+            && !segment.isCompacting(run)
             && sparseFiles.contains(run.getFile())
             && !isObsolete(segment, run)) {
           List<Run> window =
               segment.runs.stream()
                   .filter(other -> SegmentRuns.getGroupKey(other) == SegmentRuns.getGroupKey(run))
                   .toList();
-          job.addMerge(segment, policy.createEvacuation(run, window, segment.retention));
+          if (run.isPacked()) {
+            planUnpacking(job, segment, window, true);
+          } else {
+            job.addMerge(segment, policy.createEvacuation(run, window, segment.retention));
+          }
         }
       }
     }

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /**
- * The merge of some runs of one window.
+ * The merge of some runs of one window, or of the segment's rows in some packed runs.
  *
  * @param view the segment's runs when {@code retention} was read. The task holds their references.
  * @param collectsGarbage see {@link CompactionCursor#CompactionCursor}
@@ -41,7 +41,9 @@ record CompactionTask(
             sequence,
             first.windowEndMicros(),
             first.removals(),
-            findMax(inputs, run -> run.getLabel().flushTimeMicros()),
+            inputs.getFirst().isPacked()
+                ? retention.timeMicros()
+                : findMax(inputs, run -> run.getLabel().flushTimeMicros()),
             collectsGarbage ? sequence : findMin(inputs, run -> run.getLabel().cleanedSequence()),
             collectsGarbage
                 ? plannedAtMillis
@@ -52,11 +54,11 @@ record CompactionTask(
         .writeRuns(() -> openRows(isStopped), label);
   }
 
-  private static long findMax(List<Run> runs, ToLongFunction<Run> getValue) {
+  static long findMax(List<Run> runs, ToLongFunction<Run> getValue) {
     return runs.stream().mapToLong(getValue).max().orElseThrow();
   }
 
-  private static long findMin(List<Run> runs, ToLongFunction<Run> getValue) {
+  static long findMin(List<Run> runs, ToLongFunction<Run> getValue) {
     return runs.stream().mapToLong(getValue).min().orElseThrow();
   }
 

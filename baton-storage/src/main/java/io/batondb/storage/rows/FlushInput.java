@@ -12,6 +12,23 @@ record FlushInput(long segmentId, int tableId, WriteBuffer buffer, Retention ret
     return rule != null && rule.isMonotonic() ? rule : null;
   }
 
+  /** Returns whether it has a delete or a removal. */
+  boolean hasDeletes() {
+    return buffer.hasDeletes(tableId);
+  }
+
+  /** Returns whether it may go to a packed run, which has no removals and no range deletes. */
+  boolean isPackable(long maxBytes) {
+    if (hasDeletes() && (buffer.getArena().hasRemovals() || buffer.getArena().hasRangeDeletes())) {
+      return false;
+    }
+    long byteCount = 0;
+    for (SortedRows.Cursor cursor = openCursor(); byteCount <= maxBytes && cursor.advance(); ) {
+      byteCount += cursor.getRow().getByteCount();
+    }
+    return byteCount <= maxBytes;
+  }
+
   SortedRows.Cursor openCursor() {
     return buffer.sortAllRows().openCursor(tableId, KeyInterval.ALL);
   }

@@ -123,9 +123,12 @@ final class GarbageEstimator {
   private double estimateShare(RunView view, List<Run> window, Retention retention)
       throws IOException {
     long windowBytes = SegmentRuns.sumRawBytes(window);
-    if (windowBytes <= SAMPLE_COUNT * SAMPLE_BYTES) {
+    // The index of a packed run cannot choose a key of one table, so its sample is the lowest
+    // hashes.
+    if (windowBytes <= SAMPLE_COUNT * SAMPLE_BYTES || window.getFirst().isPacked()) {
       return sampleRange(
-          new CompactionCursor(view, window, true, retention, KeyInterval.ALL), windowBytes);
+          new CompactionCursor(view, window, true, retention, KeyInterval.ALL),
+          SAMPLE_COUNT * SAMPLE_BYTES);
     }
     double shareSum = 0;
     for (int count = 0; count < SAMPLE_COUNT; count++) {

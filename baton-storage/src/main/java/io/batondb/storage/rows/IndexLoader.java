@@ -77,7 +77,8 @@ final class IndexLoader {
 
   private void loadRun(SegmentRuns segment, Run run) throws IOException {
     synchronized (catalog) {
-      if (!segment.runs.contains(run)) {
+      // Several segments list a packed run.
+      if (run.indexLoaded || !segment.runs.contains(run)) {
         return;
       }
       run.getFile().retain();

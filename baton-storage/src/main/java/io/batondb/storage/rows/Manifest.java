@@ -2,19 +2,17 @@ package io.batondb.storage.rows;
 
 import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.rows.StoreMetadata.SegmentEntry;
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 
 /**
  * The file that lists the checkpointed segments and their runs. Each change replaces it whole, by a
@@ -30,7 +28,8 @@ record Manifest(
   static final int FORMAT_VERSION = 3;
 
   private static final String TEMPORARY_NAME = FILE_NAME + ".tmp";
-  private static final int RUN_BYTES = RunDescriptor.ENCODED_BYTES + 2 * Long.BYTES;
+  private static final int MAX_RUN_BYTES =
+      Integer.BYTES + RunDescriptor.ENCODED_BYTES + 2 * Long.BYTES;
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Reads the manifest, and opens each run's file. Each run holds a reference to it. */
@@ -41,11 +40,14 @@ record Manifest(
     requireFormatVersion(path, input.readInt(), FORMAT_VERSION);
     var manifest =
         new Manifest(input.readInt(), input.readBoolean(), new ArrayList<>(), new ArrayList<>());
-    manifest.segmentRuns.add(readRuns(StateSegment.ID, input, files));
+    List<Run> packedRuns = new ArrayList<>();
+    manifest.segmentRuns.add(readRuns(StateSegment.ID, input, files, packedRuns));
     for (int count = input.readInt(); count > 0; count--) {
       var entry = new SegmentEntry(input.readInt(), input.readInt(), input.readLong());
       manifest.segments.add(entry);
-      manifest.segmentRuns.add(readRuns(entry.segmentId(), input, files));
+      SegmentRuns segment = readRuns(entry.segmentId(), input, files, packedRuns);
+      segment.packedTableId = entry.tableId();
+      manifest.segmentRuns.add(segment);
     }
     return manifest;
   }
@@ -74,18 +76,39 @@ record Manifest(
     }
   }
 
-  private static SegmentRuns readRuns(long segmentId, DataInputStream input, RunFiles files)
+  /** {@code packedRuns} are those that earlier segments list. */
+  private static SegmentRuns readRuns(
+      long segmentId, DataInputStream input, RunFiles files, List<Run> packedRuns)
       throws IOException {
     var segment = new SegmentRuns(segmentId);
     segment.deleteSequence = input.readLong();
     List<Run> runs = new ArrayList<>();
     for (int count = input.readInt(); count > 0; count--) {
-      runs.add(
-          new Run(
-              RunDescriptor.readFrom(input), files.openFile(input.readLong()), input.readLong()));
+      runs.add(readRun(input, files, packedRuns));
+      segment.small = runs.getLast().isPacked();
     }
     segment.runs = List.copyOf(runs);
     return segment;
+  }
+
+  private static Run readRun(DataInputStream input, RunFiles files, List<Run> packedRuns)
+      throws IOException {
+    int tag = input.readInt();
+    if (tag < 0) {
+      Run run = packedRuns.get(~tag);
+      run.getFile().retain();
+      return run;
+    }
+    var run =
+        new Run(
+            RunDescriptor.readFrom(input),
+            files.openFile(input.readLong()),
+            input.readLong(),
+            tag == 0 ? null : new Packing(tag));
+    if (run.isPacked()) {
+      packedRuns.add(run);
+    }
+    return run;
   }
 
   /** Replaces the manifest durably. The bytes of all runs must be durable already. */
@@ -99,25 +122,23 @@ record Manifest(
       throws IOException {
     try (RunDirectory.OpenFile file =
         retry.runOperation(TEMPORARY_NAME, () -> directory.createFile(TEMPORARY_NAME))) {
-      var checksum = new CRC32C();
-      var output =
-          new DataOutputStream(
-              new BufferedOutputStream(
-                  new CheckedOutputStream(new FileOutput(file, retry), checksum), BUFFER_BYTES));
-      output.writeInt(FORMAT_VERSION);
-      output.writeInt(openCount);
-      output.writeBoolean(migrating);
-      writeRuns(output, getRuns.apply(StateSegment.ID));
-      output.writeInt(segments.size());
+      var output = new FileOutput(file, retry);
+      output
+          .reserveBytes()
+          .putInt(FORMAT_VERSION)
+          .putInt(openCount)
+          .put((byte) (migrating ? 1 : 0));
+      output.writeRuns(getRuns.apply(StateSegment.ID));
+      output.reserveBytes().putInt(segments.size());
       for (SegmentEntry entry : segments) {
-        output.writeInt(entry.keyspace());
-        output.writeInt(entry.tableId());
-        output.writeLong(entry.segmentId());
-        writeRuns(output, getRuns.apply(entry.segmentId()));
+        output
+            .reserveBytes()
+            .putInt(entry.keyspace())
+            .putInt(entry.tableId())
+            .putLong(entry.segmentId());
+        output.writeRuns(getRuns.apply(entry.segmentId()));
       }
-      output.flush();
-      output.writeInt((int) checksum.getValue());
-      output.flush();
+      output.writeChecksum();
       file.sync();
     }
     // The names of new run files must be durable before the manifest that lists them.
@@ -126,20 +147,12 @@ record Manifest(
     directory.sync();
   }
 
-  private static void writeRuns(DataOutputStream output, SegmentRuns segment) throws IOException {
-    ByteBuffer encoded =
-        ByteBuffer.allocate(Long.BYTES + Integer.BYTES + segment.runs.size() * RUN_BYTES);
-    encoded.putLong(segment.deleteSequence).putInt(segment.runs.size());
-    for (Run run : segment.runs) {
-      run.getDescriptor().writeTo(encoded);
-      encoded.putLong(run.getFile().getNumber()).putLong(run.getFileOffset());
-    }
-    output.write(encoded.array());
-  }
-
-  private static final class FileOutput extends OutputStream {
+  private static final class FileOutput {
     private final RunDirectory.OpenFile file;
     private final FullDiskRetry retry;
+    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private final CRC32C checksum = new CRC32C();
+    private final Map<Run, Integer> packedRunIndexes = new HashMap<>();
     private long writtenBytes;
 
     FileOutput(RunDirectory.OpenFile file, FullDiskRetry retry) {
@@ -147,17 +160,46 @@ record Manifest(
       this.retry = retry;
     }
 
-    @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
+    /** Returns the buffer, with room for {@link #MAX_RUN_BYTES}. */
+    ByteBuffer reserveBytes() throws IOException {
+      if (buffer.remaining() < MAX_RUN_BYTES) {
+        checksum.update(buffer.array(), 0, buffer.position());
+        writeBuffer();
+      }
+      return buffer;
     }
 
-    @Override
-    public void write(byte[] data, int offset, int length) throws IOException {
-      ByteBuffer source = ByteBuffer.wrap(data, offset, length);
-      while (source.hasRemaining()) {
-        writtenBytes += retry.runOperation(TEMPORARY_NAME, () -> file.write(source, writtenBytes));
+    void writeRuns(SegmentRuns segment) throws IOException {
+      reserveBytes().putLong(segment.deleteSequence).putInt(segment.runs.size());
+      for (Run run : segment.runs) {
+        Integer index = run.isPacked() ? packedRunIndexes.get(run) : null;
+        if (index != null) {
+          reserveBytes().putInt(~index);
+          continue;
+        }
+        if (run.isPacked()) {
+          packedRunIndexes.put(run, packedRunIndexes.size());
+        }
+        reserveBytes().putInt(run.isPacked() ? run.getTableCount() : 0);
+        run.getDescriptor().writeTo(buffer);
+        buffer.putLong(run.getFile().getNumber()).putLong(run.getFileOffset());
       }
+    }
+
+    /** Ends the file. */
+    void writeChecksum() throws IOException {
+      reserveBytes();
+      checksum.update(buffer.array(), 0, buffer.position());
+      buffer.putInt((int) checksum.getValue());
+      writeBuffer();
+    }
+
+    private void writeBuffer() throws IOException {
+      buffer.flip();
+      while (buffer.hasRemaining()) {
+        writtenBytes += retry.runOperation(TEMPORARY_NAME, () -> file.write(buffer, writtenBytes));
+      }
+      buffer.clear();
     }
   }
 }

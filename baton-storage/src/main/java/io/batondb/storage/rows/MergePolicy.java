@@ -5,6 +5,7 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.storage.rows.FrameCodec.Compression;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ record MergePolicy(long bufferBytes) {
 
   private static final int TINY_RUNS_PER_BUFFER = 4096;
 
+  /** Four runs of about one size reach it. */
+  private static final double SMALL_GROWTH_FACTOR = 3;
+
   /** A window that takes no more rows ends as one run, so that a look-up reads it once. */
   private static final double COMPLETE_GROWTH_FACTOR = 1.25;
 
@@ -59,11 +63,14 @@ record MergePolicy(long bufferBytes) {
     List<Run> idleRuns = sortIdleRuns(window);
     List<Run> inputs =
         selectSmallestRuns(
-            idleRuns.stream().filter(run -> isComplete(run, retention)).toList(), true);
+            idleRuns.stream().filter(run -> isComplete(run, retention)).toList(),
+            _ -> COMPLETE_GROWTH_FACTOR);
     if (!inputs.isEmpty()) {
       return new Merge(inputs, false, Compression.ZSTD);
     }
-    inputs = selectSmallestRuns(idleRuns, false);
+    inputs =
+        selectSmallestRuns(
+            idleRuns, rawBytes -> isTiny(rawBytes) ? TINY_GROWTH_FACTOR : GROWTH_FACTOR);
     if (inputs.isEmpty()) {
       return null;
     }
@@ -74,10 +81,32 @@ record MergePolicy(long bufferBytes) {
         isTiny(inputs.getLast().getRawBytes())
             ? MIN_TRIGGER_RUN_COUNT
             : Math.clamp(
-                bufferBytes / BUFFER_BYTES_PER_RUN / segmentCount,
-                MIN_TRIGGER_RUN_COUNT,
-                MAX_TRIGGER_RUN_COUNT);
+                countAllowedRuns(segmentCount), MIN_TRIGGER_RUN_COUNT, MAX_TRIGGER_RUN_COUNT);
     return idleRuns.size() < triggerCount ? null : createMerge(selectHighestGrowth(inputs));
+  }
+
+  /**
+   * Like {@link #findMerge}, for a segment whose flushes are packed. If thousands are, their runs
+   * cost more heap than an earlier merge costs time, because each run has many flushes.
+   */
+  @Nullable Merge findSmallMerge(List<Run> window, Retention retention, int segmentCount) {
+    Merge merge = findMerge(window, retention, segmentCount);
+    if (merge != null || countAllowedRuns(segmentCount) >= MIN_TRIGGER_RUN_COUNT) {
+      return merge;
+    }
+    List<Run> inputs = selectSmallestRuns(sortIdleRuns(window), _ -> SMALL_GROWTH_FACTOR);
+    return inputs.isEmpty() ? null : createMerge(inputs);
+  }
+
+  /** Returns whether a segment unpacks its {@code packedRuns}, of which it would drop a share. */
+  static boolean needsUnpacking(List<Run> packedRuns, double garbageShare) {
+    return packedRuns.size() >= MAX_TRIGGER_RUN_COUNT
+        || (packedRuns.size() >= MIN_TRIGGER_RUN_COUNT && garbageShare > MAX_GARBAGE_SHARE)
+        || (packedRuns.size() >= TINY_GROWTH_FACTOR && isReadOften(packedRuns));
+  }
+
+  private long countAllowedRuns(int segmentCount) {
+    return bufferBytes / BUFFER_BYTES_PER_RUN / Math.max(1, segmentCount);
   }
 
   private boolean isTiny(long rawBytes) {
@@ -149,17 +178,19 @@ record MergePolicy(long bufferBytes) {
         && run.getLabel().flushTimeMicros() / periodMicros < retention.timeMicros() / periodMicros;
   }
 
-  /** Returns the longest prefix of {@code sortedRuns} whose merge grows enough, or none. */
-  private List<Run> selectSmallestRuns(List<Run> sortedRuns, boolean complete) {
+  /**
+   * Returns the longest prefix of {@code sortedRuns} whose merge grows enough, or none.
+   *
+   * @param getFactor returns the growth that is needed, from the size of the largest input
+   */
+  private static List<Run> selectSmallestRuns(
+      List<Run> sortedRuns, LongToDoubleFunction getFactor) {
     int selectedCount = 0;
     long totalBytes = 0;
     for (int count = 1; count <= Math.min(sortedRuns.size(), MAX_MERGE_WIDTH); count++) {
       long largestBytes = sortedRuns.get(count - 1).getRawBytes();
       totalBytes += largestBytes;
-      double factor =
-          complete
-              ? COMPLETE_GROWTH_FACTOR
-              : isTiny(largestBytes) ? TINY_GROWTH_FACTOR : GROWTH_FACTOR;
+      double factor = getFactor.applyAsDouble(largestBytes);
       if (totalBytes >= factor * largestBytes || (count == MAX_MERGE_WIDTH && selectedCount == 0)) {
         selectedCount = count;
       }

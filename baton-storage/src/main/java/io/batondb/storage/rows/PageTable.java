@@ -1,14 +1,17 @@
 package io.batondb.storage.rows;
 
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.io.ByteArrayOutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The first separator, the location and the cache handle of each {@link IndexPage} of a run. It
- * takes 28 bytes of heap per page, which covers about 2,400 rows of 200 bytes. Thread-safe.
+ * takes 24 bytes of heap per page, which covers about 2,400 rows of 200 bytes. Thread-safe.
  */
 final class PageTable {
   /** This many pages are adjacent in their file, so that one read fills the cache with them. */
@@ -17,52 +20,74 @@ final class PageTable {
   private static final int LINE_COUNT_BITS = 7;
   private static final int LENGTH_BITS = 13;
 
-  /** The first 8 bytes of each separator, padded with zeros. */
-  private final long[] separatorHashes;
+  private static final VarHandle FIELDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  /** The separators that are longer than their hash. */
-  private final byte[] @Nullable [] longSeparators;
+  // The sections of the array, each with one element per page.
+  /** The first 8 bytes of each separator, padded with zeros. */
+  private static final int HASH_SECTION = 0;
 
   /** The frame's offset, the page's length and the number of its filter lines. */
-  private final long[] locations;
+  private static final int LOCATION_SECTION = 1;
 
-  private final AtomicLongArray handles;
+  private static final int HANDLE_SECTION = 2;
+  private static final int SECTION_COUNT = 3;
+
+  /** With many tables most runs have one page, and an array per section would double their heap. */
+  private final long[] fields;
+
+  /** The separators that are longer than their hash, by page. Null in place of an empty map. */
+  private final @Nullable IntObjectMap<byte[]> longSeparators;
 
   PageTable(byte[] encoded) {
     ByteBuffer input = ByteBuffer.wrap(encoded);
     int pageCount = input.getInt();
-    separatorHashes = new long[pageCount];
-    longSeparators = new byte[pageCount][];
-    locations = new long[pageCount];
-    handles = new AtomicLongArray(pageCount);
+    fields = new long[SECTION_COUNT * pageCount];
+    IntObjectMap<byte[]> separators = null;
     for (int page = 0; page < pageCount; page++) {
-      locations[page] = input.getLong();
+      fields[getIndex(LOCATION_SECTION, page)] = input.getLong();
       int length = input.getShort();
       byte[] separator = new byte[Math.max(length, RowFormat.HASH_BYTES)];
       input.get(separator, 0, length);
-      separatorHashes[page] = RowFormat.getLong(separator, 0);
-      longSeparators[page] = length > RowFormat.HASH_BYTES ? separator : null;
+      fields[getIndex(HASH_SECTION, page)] = RowFormat.getLong(separator, 0);
+      if (length > RowFormat.HASH_BYTES) {
+        separators = separators == null ? new IntObjectHashMap<>() : separators;
+        separators.put(page, separator);
+      }
     }
+    longSeparators = separators;
+  }
+
+  private int getIndex(int section, int page) {
+    return section * getPageCount() + page;
+  }
+
+  private long getLocation(int page) {
+    return fields[getIndex(LOCATION_SECTION, page)];
   }
 
   int getPageCount() {
-    return locations.length;
+    return fields.length / SECTION_COUNT;
   }
 
   long getFrameOffset(int page) {
-    return locations[page] >>> (LENGTH_BITS + LINE_COUNT_BITS);
+    return getLocation(page) >>> (LENGTH_BITS + LINE_COUNT_BITS);
   }
 
   int getPageBytes(int page) {
-    return (int) (locations[page] >>> LINE_COUNT_BITS) & ((1 << LENGTH_BITS) - 1);
+    return (int) (getLocation(page) >>> LINE_COUNT_BITS) & ((1 << LENGTH_BITS) - 1);
   }
 
   int getFilterLineCount(int page) {
-    return (int) locations[page] & ((1 << LINE_COUNT_BITS) - 1);
+    return (int) getLocation(page) & ((1 << LINE_COUNT_BITS) - 1);
   }
 
-  AtomicLongArray getHandles() {
-    return handles;
+  long getHandle(int page) {
+    return (long) FIELDS.getVolatile(fields, getIndex(HANDLE_SECTION, page));
+  }
+
+  /** Returns the previous handle. */
+  long replaceHandle(int page, long handle) {
+    return (long) FIELDS.getAndSet(fields, getIndex(HANDLE_SECTION, page), handle);
   }
 
   /** Returns whether {@code page} exists, and its first separator is at most {@code key}. */
@@ -70,11 +95,13 @@ final class PageTable {
     if (page == getPageCount()) {
       return false;
     }
-    int order = Long.compareUnsigned(separatorHashes[page], RowFormat.getLong(key, 0));
-    return order < 0
-        || (order == 0
-            && (longSeparators[page] == null
-                || Arrays.compareUnsigned(longSeparators[page], key) <= 0));
+    int order =
+        Long.compareUnsigned(fields[getIndex(HASH_SECTION, page)], RowFormat.getLong(key, 0));
+    if (order != 0) {
+      return order < 0;
+    }
+    byte[] separator = longSeparators == null ? null : longSeparators.get(page);
+    return separator == null || Arrays.compareUnsigned(separator, key) <= 0;
   }
 
   /** Returns the page that would hold the ordered {@code key}. */

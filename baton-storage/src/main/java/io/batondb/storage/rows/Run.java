@@ -2,16 +2,19 @@ package io.batondb.storage.rows;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, sorted sequence of one segment's rows, with one mutation per key. Its offsets are
- * relative to its start, so its bytes can be copied to any file of any server. Thread-safe.
+ * relative to its start, so its bytes can be copied to any file of any server. A {@linkplain
+ * Packing packed} one has the rows of several segments. Thread-safe.
  */
 final class Run {
   private final RunDescriptor descriptor;
   private final RunFile file;
   private final long fileOffset;
+  private final @Nullable Packing packing;
 
   /** Loaded by the first read, so that the time to start does not depend on the data. */
   private volatile @Nullable PageTable pageTable;
@@ -26,9 +29,33 @@ final class Run {
   int lookupCount;
 
   Run(RunDescriptor descriptor, RunFile file, long fileOffset) {
+    this(descriptor, file, fileOffset, null);
+  }
+
+  Run(RunDescriptor descriptor, RunFile file, long fileOffset, @Nullable Packing packing) {
+    this.packing = packing;
     this.descriptor = descriptor;
     this.file = file;
     this.fileOffset = fileOffset;
+  }
+
+  /** Returns the same bytes for one other segment. See {@link RunDescriptor#withSequence}. */
+  Run withSequence(long sequence) {
+    return new Run(
+        descriptor.withSequence(sequence), file, fileOffset, isPacked() ? new Packing(1) : null);
+  }
+
+  boolean isPacked() {
+    return packing != null;
+  }
+
+  Packing getPacking() {
+    return Objects.requireNonNull(packing, "the run is not packed");
+  }
+
+  /** Returns the number of tables that the run has been written for. */
+  int getTableCount() {
+    return packing == null ? 1 : packing.tableCount;
   }
 
   RunDescriptor getDescriptor() {
@@ -119,8 +146,7 @@ final class Run {
     }
     int lineCount = table.getFilterLineCount(page);
     long hash = interval.getHash();
-    return switch (cache.probeFilter(
-        table.getHandles().get(page), lineCount, hash, descriptor.id())) {
+    return switch (cache.probeFilter(table.getHandle(page), lineCount, hash, descriptor.id())) {
       case ABSENT -> false;
       case POSSIBLE -> true;
       case EVICTED ->
@@ -133,14 +159,14 @@ final class Run {
   void prefetchPage(KeyInterval interval, IndexCache cache) throws IOException {
     PageTable table = getPageTable();
     int page = table.findPage(interval.lower());
-    if (!cache.contains(table.getHandles().get(page))) {
+    if (!cache.contains(table.getHandle(page))) {
       prefetchBytes(
           table.getFrameOffset(page), table.getPageBytes(page) + FrameCodec.TRAILER_BYTES);
     }
   }
 
   void cachePageIfAbsent(int page, IndexCache cache) throws IOException {
-    if (!cache.contains(getPageTable().getHandles().get(page))) {
+    if (!cache.contains(getPageTable().getHandle(page))) {
       cachePage(page, cache);
     }
   }
@@ -152,7 +178,7 @@ final class Run {
     int pageBytes = table.getPageBytes(page);
     if (cache == null
         || !cache.copyPage(
-            table.getHandles().get(page),
+            table.getHandle(page),
             target.getData(),
             lineCount * IndexPage.FILTER_LINE_BYTES,
             pageBytes)) {
@@ -192,22 +218,21 @@ final class Run {
         verifyFrame(frames, dataOffset, frameBytes, frameOffset);
         System.arraycopy(frames, dataOffset, content, 0, content.length);
       }
-      if (!cache.contains(table.getHandles().get(index))
+      if (!cache.contains(table.getHandle(index))
           && isIntact(frames, dataOffset, frameBytes, frameOffset)) {
         cache.removePage(
-            table
-                .getHandles()
-                .getAndSet(index, cache.insertPage(frames, dataOffset, table.getPageBytes(index))));
+            table.replaceHandle(
+                index, cache.insertPage(frames, dataOffset, table.getPageBytes(index))));
       }
     }
     return content;
   }
 
-  /** Frees the cached pages of a run that has been replaced. */
+  /** Frees the cached pages of a run that a segment has replaced, unless others still list it. */
   void evictPages(IndexCache cache) {
-    PageTable table = pageTable;
+    PageTable table = packing == null || packing.segmentCount == 0 ? pageTable : null;
     for (int page = 0; table != null && page < table.getPageCount(); page++) {
-      cache.removePage(table.getHandles().get(page));
+      cache.removePage(table.getHandle(page));
     }
   }
 }

@@ -11,6 +11,10 @@ final class RunBlock {
 
   private final Run run;
   private final CursorBuffers buffers;
+
+  /** The length of the table id before each key, which only a packed run has. */
+  private final int prefixBytes;
+
   private final StoredRow row = new StoredRow();
 
   // The part of the run that is in the buffers.
@@ -28,6 +32,7 @@ final class RunBlock {
   RunBlock(Run run, CursorBuffers buffers) {
     this.buffers = buffers;
     this.run = run;
+    prefixBytes = run.isPacked() ? Packing.TABLE_ID_BYTES : 0;
   }
 
   /** Decodes the current block of {@code page}. */
@@ -108,8 +113,18 @@ final class RunBlock {
     if (orderedKey.length < RowFormat.HASH_BYTES + keyLength) {
       orderedKey = new byte[RowFormat.HASH_BYTES + keyLength];
     }
-    RowFormat.putLong(orderedKey, 0, RowKeys.hashPartitionKey(buffers.content, keyOffset));
-    System.arraycopy(buffers.content, keyOffset, orderedKey, RowFormat.HASH_BYTES, keyLength);
+    int rowKeyOffset = keyOffset + prefixBytes;
+    if (prefixBytes > 0) {
+      System.arraycopy(buffers.content, keyOffset, orderedKey, 0, Packing.TABLE_ID_BYTES);
+    }
+    RowFormat.putLong(
+        orderedKey, prefixBytes, RowKeys.hashPartitionKey(buffers.content, rowKeyOffset));
+    System.arraycopy(
+        buffers.content,
+        rowKeyOffset,
+        orderedKey,
+        prefixBytes + RowFormat.HASH_BYTES,
+        keyLength - prefixBytes);
     row.wrapKey(orderedKey, 0, RowFormat.HASH_BYTES + keyLength);
     int valueOffset = keyOffset + keyLength;
     boolean external = isExternal(lengths);
@@ -117,6 +132,11 @@ final class RunBlock {
         buffers.content, valueOffset, external ? RowFormat.VALUE_HEADER_BYTES : lengths & 0xffff);
     payloadLocationOffset = external ? valueOffset + RowFormat.VALUE_HEADER_BYTES : -1;
     return row;
+  }
+
+  /** Removes the table id from the key of the selected row, if the run is packed. */
+  void unpackKey() {
+    row.wrapKey(orderedKey, prefixBytes, row.getKeyLength() - prefixBytes);
   }
 
   /** Returns the index of the first row whose key is not below {@code key}, or the row count. */

@@ -34,6 +34,9 @@ final class RunCatalog {
 
   private long changeCount;
 
+  /** Whether a packed run has lost its first segment, and the others are yet to be planned. */
+  private boolean unpackingBegun;
+
   /** Is called with the monitor, so in the order of the changes. */
   interface Publisher {
     Publisher NONE = _ -> {};
@@ -65,7 +68,9 @@ final class RunCatalog {
   }
 
   private static void countRun(Run run) {
-    run.getFile().liveBytes += run.getSizeBytes();
+    if (!run.isPacked() || run.getPacking().segmentCount++ == 0) {
+      run.getFile().liveBytes += run.getSizeBytes();
+    }
     run.getFile().createdAtMillis = run.getDescriptor().createdAtMillis();
   }
 
@@ -107,12 +112,17 @@ final class RunCatalog {
    * not. The caller must hold the monitor while it uses the result.
    */
   SequencedSet<SegmentRuns> getUnplannedSegments() {
+    if (unpackingBegun) {
+      unpackingBegun = false;
+      unplannedSegments.addAll(segments.values());
+    }
     return unplannedSegments;
   }
 
   /** Makes the planner and the metrics examine {@code segment} again. */
   synchronized void recordChange(SegmentRuns segment) {
     changeCount++;
+    segment.mayHaveObsoleteRuns = true;
     if (!segment.deleted) {
       unplannedSegments.add(segment);
     }
@@ -125,18 +135,38 @@ final class RunCatalog {
   /** Returns the number of a new flush of {@code segment}. */
   synchronized long takeSequence(SegmentRuns segment, boolean hasDeletes) {
     segment.lastSequence++;
+    segment.small = false;
     segment.deleteSequence = hasDeletes ? segment.lastSequence : segment.deleteSequence;
     return segment.lastSequence;
   }
 
+  /**
+   * Returns the number of one new flush of the segments of all {@code inputs}, which are packed.
+   */
+  synchronized long takePackedSequence(List<FlushInput> inputs) {
+    long sequence = 0;
+    for (FlushInput input : inputs) {
+      sequence = Math.max(sequence, getOrCreateSegment(input.segmentId()).lastSequence + 1);
+    }
+    for (FlushInput input : inputs) {
+      SegmentRuns segment = getOrCreateSegment(input.segmentId());
+      segment.lastSequence = sequence;
+      segment.deleteSequence = input.hasDeletes() ? sequence : segment.deleteSequence;
+      segment.packedTableId = input.tableId();
+      segment.small = true;
+    }
+    return sequence;
+  }
+
   /** Returns a view of the checkpointed runs. */
   synchronized RunView openView(SegmentRuns segment) {
-    return RunView.retainRuns(segment.runs, cache);
+    return RunView.retainRuns(segment.runs, segment.packedTableId, cache);
   }
 
   synchronized void setRetention(long segmentId, Retention retention) {
     SegmentRuns segment = getOrCreateSegment(segmentId);
     segment.retention = retention;
+    segment.mayHaveObsoleteRuns = true;
     segment.recordReclaimableChange();
     unplannedSegments.add(segment);
   }
@@ -205,8 +235,17 @@ final class RunCatalog {
     runs.addAll(edit.addedRuns());
     edit.segment().runs = List.copyOf(runs);
     edit.addedRuns().forEach(RunCatalog::retainRun);
-    edit.removedRuns().forEach(run -> run.getFile().liveBytes -= run.getSizeBytes());
+    edit.removedRuns().forEach(this::uncountRun);
     recordChange(edit.segment());
+  }
+
+  private void uncountRun(Run run) {
+    if (run.isPacked() && run.getPacking().segmentCount == run.getTableCount()) {
+      unpackingBegun = true;
+    }
+    if (!run.isPacked() || --run.getPacking().segmentCount == 0) {
+      run.getFile().liveBytes -= run.getSizeBytes();
+    }
   }
 
   private Map<Long, RunView> openViews(List<Edit> edits) {
@@ -214,7 +253,10 @@ final class RunCatalog {
     for (Edit edit : edits) {
       if (!edit.segment().deleted) {
         views.computeIfAbsent(
-            edit.segment().id, _ -> RunView.retainRuns(edit.segment().listAllRuns(), cache));
+            edit.segment().id,
+            _ ->
+                RunView.retainRuns(
+                    edit.segment().listAllRuns(), edit.segment().packedTableId, cache));
       }
     }
     return views;

@@ -127,9 +127,9 @@ final class RunCompactor {
   }
 
   private void endTask(CompactionTask task) {
-    task.inputs().forEach(run -> run.compacting = false);
     SegmentRuns segment = task.segment();
-    if (task.collectsGarbage()) {
+    segment.setCompacting(task.inputs(), false);
+    if (task.collectsGarbage() || task.inputs().getFirst().isPacked()) {
       // Tombstones in other windows may have become collectable.
       segment.garbageShares = new HashMap<>(segment.garbageShares);
       segment.garbageShares.remove(SegmentRuns.getGroupKey(task.inputs().getFirst()));

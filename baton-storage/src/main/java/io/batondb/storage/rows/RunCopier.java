@@ -160,9 +160,8 @@ final class RunCopier {
             "segmentId=" + sourceId + " has removals, which no other segment can apply");
       }
       if (!presentIds.contains(run.getDescriptor().id())) {
-        runs.add(
-            new Run(
-                run.getDescriptor().withSequence(sequence), run.getFile(), run.getFileOffset()));
+        runs.add(run.withSequence(sequence));
+        target.packedTableId = run.isPacked() ? source.packedTableId : target.packedTableId;
       }
     }
     return new Edit(target, List.of(), runs);

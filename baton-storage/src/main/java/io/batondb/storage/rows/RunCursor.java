@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunCursor {
   private final Run run;
+  private final int tableId;
+
+  /** In terms of the run's keys, which have a table id if it is packed. */
   private final KeyInterval interval;
+
   private final @Nullable IndexCache cache;
   private final CursorBuffers buffers = CursorBuffers.acquireBuffers();
   private final IndexPage page = buffers.page;
@@ -24,8 +28,18 @@ final class RunCursor {
 
   /** Scans and compactions have no {@code cache}, because they would evict the look-ups' pages. */
   RunCursor(Run run, KeyInterval interval, @Nullable IndexCache cache) {
+    this(run, 0, interval, cache);
+    if (run.isPacked()) {
+      throw new IllegalArgumentException(
+          "runId=" + run.getDescriptor().id() + " is packed, and needs a tableId");
+    }
+  }
+
+  /** Of a packed run, it returns the rows of {@code tableId}. */
+  RunCursor(Run run, int tableId, KeyInterval interval, @Nullable IndexCache cache) {
     this.run = run;
-    this.interval = interval;
+    this.tableId = tableId;
+    this.interval = run.isPacked() ? Packing.packInterval(tableId, interval) : interval;
     this.cache = cache;
     block = new RunBlock(run, buffers);
   }
@@ -101,7 +115,8 @@ final class RunCursor {
       if (pageIndex >= 0 && rowIndex + 1 < block.getRowCount()) {
         rowIndex++;
       } else {
-        seekRow(target.getRow().copyOrderedKey());
+        byte[] key = target.getRow().copyOrderedKey();
+        seekRow(run.isPacked() ? Packing.packKey(tableId, key) : key);
       }
       selectRow();
     }
@@ -130,6 +145,7 @@ final class RunCursor {
     if (ended) {
       block.clearRow();
     } else {
+      block.unpackKey();
       hash = getRow().getHash();
     }
     return !ended;

@@ -195,7 +195,7 @@ final class RunEngine implements AutoCloseable {
     awaitCompaction();
     // After a failure, the files stay for the next start, because the manifest may list them.
     var flush = new RunFlush(catalog, retry);
-    flushPacer.runTasks(flush.createTasks(inputs, fileCount, flushPacer));
+    flushPacer.runTasks(flush.createTasks(inputs, bufferBytes, fileCount, flushPacer));
     if (workers.isStopped()) {
       return; // A task has failed or was skipped, so the metadata must not be checkpointed.
     }

@@ -140,9 +140,9 @@ final class RunExport {
     if (engine.getDamagedSegments().contains(segmentId)) {
       return false;
     }
-    List<Run> runs = source.view().get().runs();
+    List<Run> runs;
     try {
-      runs = filter.minPosition() > 0 ? filter.selectRuns(runs) : runs;
+      runs = PackedRunExport.selectRuns(source.view().get(), filter);
     } catch (DamagedRunException failure) {
       engine.getDamagedSegments().addSegment(segmentId, failure);
       return false;

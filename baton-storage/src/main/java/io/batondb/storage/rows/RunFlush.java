@@ -10,6 +10,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -19,6 +20,14 @@ import java.util.stream.Collectors;
  * on the number of partitions and tables. Its tasks may run concurrently.
  */
 final class RunFlush implements Closeable {
+  /** Packing fewer tables saves too few runs for the cost of unpacking them. */
+  static final int MIN_PACKED_TABLE_COUNT = 8;
+
+  /** A table is packed up to the inverse of this, in write buffers. */
+  private static final int UNPACKED_RUNS_PER_BUFFER = 1024;
+
+  private static final long MIN_PACKING_LIMIT_BYTES = 16 << 10;
+
   private final RunCatalog catalog;
   private final FullDiskRetry retry;
   private final List<RunFileWriter> files = new ArrayList<>();
@@ -30,26 +39,23 @@ final class RunFlush implements Closeable {
   }
 
   /** Returns at most {@code maxTaskCount} tasks, each of which writes one file. */
-  List<Workers.Task> createTasks(List<FlushInput> inputs, int maxTaskCount, FlushPacer pacer) {
+  List<Workers.Task> createTasks(
+      List<FlushInput> inputs, long bufferBytes, int maxTaskCount, FlushPacer pacer) {
+    long maxPackedBytes = Math.max(MIN_PACKING_LIMIT_BYTES, bufferBytes / UNPACKED_RUNS_PER_BUFFER);
     List<List<FlushInput>> inputsByBuffer =
         List.copyOf(inputs.stream().collect(Collectors.groupingBy(FlushInput::buffer)).values());
     int taskCount = Math.min(maxTaskCount, inputsByBuffer.size());
     List<Workers.Task> tasks = new ArrayList<>();
     for (int index = 0; index < taskCount; index++) {
-      List<FlushInput> taskInputs =
-          inputsByBuffer
-              .subList(
-                  index * inputsByBuffer.size() / taskCount,
-                  (index + 1) * inputsByBuffer.size() / taskCount)
-              .stream()
-              .flatMap(List::stream)
-              .toList();
+      List<List<FlushInput>> taskInputs =
+          inputsByBuffer.subList(
+              index * inputsByBuffer.size() / taskCount,
+              (index + 1) * inputsByBuffer.size() / taskCount);
       RunFileWriter file = createFile();
       tasks.add(() -> {
         var writer = new RunWriter(file);
-        for (FlushInput input : taskInputs) {
-          pacer.pauseIfDue();
-          writeSegment(writer, input);
+        for (List<FlushInput> bufferInputs : taskInputs) {
+          writeBuffer(writer, bufferInputs, maxPackedBytes, pacer);
         }
         file.finishFile();
       });
@@ -62,9 +68,56 @@ final class RunFlush implements Closeable {
     return files.getLast();
   }
 
+  private void writeBuffer(
+      RunWriter writer, List<FlushInput> inputs, long maxPackedBytes, FlushPacer pacer)
+      throws IOException, InterruptedException {
+    Map<Boolean, List<FlushInput>> inputsByPackable =
+        inputs.stream()
+            .collect(
+                Collectors.partitioningBy(input ->
+                    inputs.size() >= MIN_PACKED_TABLE_COUNT && input.isPackable(maxPackedBytes)));
+    List<FlushInput> packable = inputsByPackable.getOrDefault(true, List.of());
+    List<FlushInput> unpacked = inputs;
+    if (packable.size() >= MIN_PACKED_TABLE_COUNT) {
+      writePackedRun(writer, packable, pacer);
+      unpacked = inputsByPackable.getOrDefault(false, List.of());
+    }
+    for (FlushInput input : unpacked) {
+      pacer.pauseIfDue();
+      writeSegment(writer, input);
+    }
+  }
+
+  private void writePackedRun(RunWriter writer, List<FlushInput> inputs, FlushPacer pacer)
+      throws IOException, InterruptedException {
+    long sequence = catalog.takePackedSequence(inputs);
+    writer.startPackedRun(Compression.LZ4);
+    var packedRow = new StoredRow();
+    for (FlushInput input :
+        inputs.stream()
+            .sorted(Comparator.comparing(FlushInput::tableId, Integer::compareUnsigned))
+            .toList()) {
+      pacer.pauseIfDue();
+      WindowWriter.RowSource rows = openRows(input);
+      for (StoredRow row = rows.readRow(); row != null; row = rows.readRow()) {
+        byte[] key = Packing.packKey(input.tableId(), row.copyOrderedKey());
+        packedRow.wrapKey(key, 0, key.length);
+        packedRow.wrapValue(row.getValueData(), row.getValueOffset(), row.getValueLength());
+        writer.addRow(packedRow);
+      }
+    }
+    if (!writer.isEmpty()) {
+      List<Run> runs =
+          List.of(writer.finishRun(Label.forFlush(sequence, false, 0), new Packing(inputs.size())));
+      for (FlushInput input : inputs) {
+        edits.add(new Edit(catalog.getOrCreateSegment(input.segmentId()), List.of(), runs));
+      }
+    }
+  }
+
   private void writeSegment(RunWriter writer, FlushInput input) throws IOException {
     SegmentRuns segment = catalog.getOrCreateSegment(input.segmentId());
-    long sequence = catalog.takeSequence(segment, input.buffer().hasDeletes(input.tableId()));
+    long sequence = catalog.takeSequence(segment, input.hasDeletes());
     Retention retention = input.retention();
     RowArena arena = input.buffer().getArena();
     var windows =

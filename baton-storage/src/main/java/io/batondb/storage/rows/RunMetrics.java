@@ -28,10 +28,12 @@ record RunMetrics(
       sizeBytes += file.liveBytes > 0 ? file.sizeBytes : 0;
       garbageBytes += file.liveBytes > 0 ? Math.max(0, file.sizeBytes - file.liveBytes) : 0;
     }
-    int runCount = 0;
+    double runCount = 0;
     int maxRunCount = 0;
     for (SegmentRuns segment : catalog.getSegments()) {
-      runCount += segment.runs.size();
+      for (Run run : segment.runs) {
+        runCount += run.isPacked() ? 1.0 / run.getPacking().segmentCount : 1;
+      }
       for (List<Run> window : SegmentRuns.groupRuns(segment.runs)) {
         garbageBytes +=
             (long) (segment.getGarbageShare(window.getFirst()) * SegmentRuns.sumSizeBytes(window));
@@ -41,6 +43,7 @@ record RunMetrics(
                 : Math.max(maxRunCount, window.size());
       }
     }
-    return new RunMetrics(catalog.getChangeCount(), sizeBytes, garbageBytes, runCount, maxRunCount);
+    return new RunMetrics(
+        catalog.getChangeCount(), sizeBytes, garbageBytes, (int) Math.round(runCount), maxRunCount);
   }
 }

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -43,7 +45,13 @@ final class RunScrubber {
   /** Negative after a chunk that has exceeded the budget of its step. */
   private double availableBytes;
 
-  private record PendingRun(SegmentRuns segment, Run run) {}
+  /** A packed run has several {@code segments}. */
+  private record PendingRun(List<SegmentRuns> segments, Run run) {
+    /** The caller holds the catalog's monitor. */
+    List<SegmentRuns> findListingSegments() {
+      return segments.stream().filter(segment -> segment.runs.contains(run)).toList();
+    }
+  }
 
   RunScrubber(
       RunCatalog catalog,
@@ -88,15 +96,20 @@ final class RunScrubber {
   private void startPass() {
     passDueNanos = nanoClock.getAsLong() + passInterval.toNanos();
     var rate = new ScrubRate();
+    Map<Run, List<SegmentRuns>> segmentsByRun = new HashMap<>();
     synchronized (catalog) {
       for (SegmentRuns segment : catalog.getSegments()) {
         long windowMicros =
             WindowWriter.getTtlMicros(segment.retention) / WindowWriter.WINDOWS_PER_TTL;
         for (Run run : segment.runs) {
-          pendingRuns.add(new PendingRun(segment, run));
-          rate.addFile(
-              run.getSizeBytes(),
-              run.getLabel().windowEndMicros() == ExpiryRule.NEVER ? 0 : windowMicros);
+          List<SegmentRuns> segments = segmentsByRun.computeIfAbsent(run, _ -> new ArrayList<>(1));
+          segments.add(segment);
+          if (segments.size() == 1) {
+            pendingRuns.add(new PendingRun(segments, run));
+            rate.addFile(
+                run.getSizeBytes(),
+                run.getLabel().windowEndMicros() == ExpiryRule.NEVER ? 0 : windowMicros);
+          }
         }
       }
     }
@@ -110,8 +123,10 @@ final class RunScrubber {
   /** Returns the number of bytes that it has read. A run that has been replaced is skipped. */
   private int verifyChunk(PendingRun pending) throws IOException {
     Run run = pending.run();
+    List<SegmentRuns> segments;
     synchronized (catalog) {
-      if (!pending.segment().runs.contains(run)) {
+      segments = pending.findListingSegments();
+      if (segments.isEmpty()) {
         endRun();
         return 0;
       }
@@ -130,7 +145,9 @@ final class RunScrubber {
         endRun();
       }
     } catch (DamagedRunException failure) {
-      damage.reportDamage(pending.segment(), failure);
+      for (SegmentRuns segment : segments) {
+        damage.reportDamage(segment, failure);
+      }
       endRun();
     }
     catalog.getFiles().releaseFile(run.getFile());

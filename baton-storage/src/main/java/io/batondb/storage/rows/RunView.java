@@ -6,8 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The runs of one segment at one moment. It holds a reference to the file of each. */
-record RunView(List<Run> runs, IndexCache cache, boolean hasRangeDeletes) {
+/**
+ * The runs of one segment at one moment. It holds a reference to the file of each.
+ *
+ * @param packedTableId selects the segment's rows in packed runs
+ */
+record RunView(List<Run> runs, int packedTableId, IndexCache cache, boolean hasRangeDeletes) {
   /**
    * What a cursor may omit, and how it reads.
    *
@@ -19,8 +23,9 @@ record RunView(List<Run> runs, IndexCache cache, boolean hasRangeDeletes) {
     static final ReadOptions ALL_RUNS = new ReadOptions(Retention.NONE, Long.MIN_VALUE, false);
   }
 
+  /** None of {@code runs} is packed. */
   RunView(List<Run> runs, IndexCache cache) {
-    this(runs, cache, SegmentRuns.hasRangeDeletes(runs));
+    this(runs, 0, cache, SegmentRuns.hasRangeDeletes(runs));
   }
 
   /** Returns the runs that decide the range deletes. It is valid as long as this view. */
@@ -35,9 +40,14 @@ record RunView(List<Run> runs, IndexCache cache, boolean hasRangeDeletes) {
   }
 
   /** The caller must hold the lock of the {@link RunCatalog}, which lists {@code runs}. */
-  static RunView retainRuns(List<Run> runs, IndexCache cache) {
+  static RunView retainRuns(List<Run> runs, int packedTableId, IndexCache cache) {
     runs.forEach(run -> run.getFile().retain());
-    return new RunView(runs, cache);
+    return new RunView(runs, packedTableId, cache, SegmentRuns.hasRangeDeletes(runs));
+  }
+
+  /** Many segments read the same pages of a packed run, so only those use the cache. */
+  RunCursor openScan(Run run, KeyInterval interval) {
+    return new RunCursor(run, packedTableId, interval, run.isPacked() ? cache : null);
   }
 
   /** Deletes the files that nothing else refers to, so it blocks. */
@@ -61,6 +71,7 @@ record RunView(List<Run> runs, IndexCache cache, boolean hasRangeDeletes) {
     private final KeyInterval interval;
     private final ReadOptions options;
     private final List<RunCursor> cursors = new ArrayList<>();
+    private @Nullable KeyInterval packedInterval;
     private @Nullable RunMerger merger;
     private StoredRow row = new StoredRow();
 
@@ -76,14 +87,16 @@ record RunView(List<Run> runs, IndexCache cache, boolean hasRangeDeletes) {
       if (cache != null && prefetches) {
         for (Run run : view.runs()) {
           if (isLive(run)) {
-            run.prefetchPage(interval, cache);
+            run.prefetchPage(getInterval(run), cache);
           }
         }
       }
       for (Run run : view.runs()) {
-        if (isLive(run) && (cache == null || run.mayContain(interval, cache))) {
-          cursors.add(new RunCursor(run, interval, cache));
-          run.lookupCount += cache == null ? 0 : 1;
+        if (cache == null && isLive(run)) {
+          cursors.add(view.openScan(run, interval));
+        } else if (cache != null && isLive(run) && run.mayContain(getInterval(run), cache)) {
+          cursors.add(new RunCursor(run, view.packedTableId(), interval, cache));
+          run.lookupCount++;
         }
       }
       // The merger reads the first cursor's block at once.
@@ -91,6 +104,17 @@ record RunView(List<Run> runs, IndexCache cache, boolean hasRangeDeletes) {
         cursors.get(index).prefetchFirstBlock();
       }
       return new RunMerger(cursors, interval.reverse(), false);
+    }
+
+    /** Returns the interval in terms of the keys of {@code run}. */
+    private KeyInterval getInterval(Run run) {
+      if (!run.isPacked()) {
+        return interval;
+      }
+      if (packedInterval == null) {
+        packedInterval = Packing.packInterval(view.packedTableId(), interval);
+      }
+      return packedInterval;
     }
 
     private boolean isLive(Run run) {

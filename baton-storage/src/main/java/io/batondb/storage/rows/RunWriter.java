@@ -25,6 +25,11 @@ final class RunWriter {
   static final int EXTERNAL_VALUE_BYTES =
       RowFormat.VALUE_HEADER_BYTES + Long.BYTES + 2 * Integer.BYTES;
 
+  /**
+   * A block of a packed run ends at a new table from this size on, so that few tables decode it.
+   */
+  private static final int MIN_TABLE_BLOCK_BYTES = 2 << 10;
+
   /** A block ends at the first new partition key from this size on. */
   private static final int TARGET_BLOCK_BYTES = 4 << 10;
 
@@ -64,6 +69,7 @@ final class RunWriter {
     final PageTable.Builder pageTable = new PageTable.Builder();
     byte[] blockSeparator = new byte[0];
     byte[] pageSeparator = new byte[0];
+    int prefixBytes;
     int blockHashCount;
     long blockRawBytes;
     int previousKeyLength;
@@ -91,11 +97,20 @@ final class RunWriter {
     block.clear();
   }
 
+  /** Starts a run whose keys are those of {@link Packing#packKey}. */
+  void startPackedRun(Compression compression) {
+    startRun(compression);
+    run.prefixBytes = Packing.TABLE_ID_BYTES;
+  }
+
   /** Adds a row, whose key must be above the previous one. */
   void addRow(StoredRow row) throws IOException {
     if (block.position() > 0) {
       int separatorBytes = computeSeparatorBytes(row);
-      int minBytes = separatorBytes <= RowFormat.HASH_BYTES ? TARGET_BLOCK_BYTES : MAX_BLOCK_BYTES;
+      int minBytes =
+          separatorBytes <= run.prefixBytes
+              ? MIN_TABLE_BLOCK_BYTES
+              : separatorBytes <= RowFormat.HASH_BYTES ? TARGET_BLOCK_BYTES : MAX_BLOCK_BYTES;
       if (run.blockRawBytes
               >= Math.max(minBytes, separatorBytes * MIN_BLOCK_BYTES_PER_SEPARATOR_BYTE)
           && separatorBytes <= IndexPage.MAX_SEPARATOR_BYTES) {
@@ -145,7 +160,7 @@ final class RunWriter {
     block
         .putShort((short) (row.getKeyLength() - RowFormat.HASH_BYTES))
         .putShort((short) (external ? EXTERNAL_VALUE : valueBytes));
-    row.writeRowKey(block);
+    row.writeKeyWithoutHash(block, run.prefixBytes);
     block.put(
         row.getValueData(),
         row.getValueOffset(),
@@ -248,6 +263,11 @@ final class RunWriter {
 
   /** Ends a run that is not empty. It is readable after {@link RunFileWriter#finishFile}. */
   Run finishRun(RunDescriptor.Label label) throws IOException {
+    return finishRun(label, null);
+  }
+
+  /** Takes the {@code packing} of a run from {@link #startPackedRun}. */
+  Run finishRun(RunDescriptor.Label label, @Nullable Packing packing) throws IOException {
     finishBlock();
     finishPage();
     writePendingPages();
@@ -266,6 +286,6 @@ final class RunWriter {
             run.minPosition,
             run.maxPosition,
             run.maxVersion);
-    return new Run(descriptor, file.getOrCreateFile(), run.fileOffset);
+    return new Run(descriptor, file.getOrCreateFile(), run.fileOffset, packing);
   }
 }

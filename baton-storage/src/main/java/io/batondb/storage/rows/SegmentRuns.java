@@ -3,7 +3,6 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.Retention;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -13,7 +12,22 @@ final class SegmentRuns {
   /** A new retention or a tombstone counts as a change of the inverse of this share. */
   private static final int RECLAIMABLE_CHANGE_DIVISOR = 32;
 
+  private static final long REMOVAL_GROUP = Long.MIN_VALUE;
+  private static final long PACKED_GROUP = Long.MIN_VALUE + 1;
+
   final long id;
+
+  /** The table id of its rows in packed runs. It is set before the first of those is added. */
+  int packedTableId;
+
+  /** Whether its last flush went to a packed run. */
+  boolean small;
+
+  /** Whether a compaction is reading its packed runs, in place of {@link Run#compacting}. */
+  private boolean unpacking;
+
+  /** The wall-clock time at which that last began or ended, or 0. */
+  long unpackedAtMillis;
 
   /** The checkpointed runs, which the manifest lists and compactions merge. Immutable. */
   List<Run> runs = List.of();
@@ -41,6 +55,9 @@ final class SegmentRuns {
   /** The share of each window that a compaction would drop, by the end of the window. */
   Map<Long, Double> garbageShares = Map.of();
 
+  /** Whether its runs or its retention have changed since the planner looked for runs to drop. */
+  boolean mayHaveObsoleteRuns = true;
+
   /** Compactions read this without the lock. */
   volatile boolean deleted;
 
@@ -49,18 +66,20 @@ final class SegmentRuns {
     retention = id == StateSegment.ID ? StateSegment.RETENTION : Retention.NONE;
   }
 
+  /** Like {@link #sumSizeBytes}, before compression. */
   static long sumRawBytes(Collection<Run> runs) {
     long byteCount = 0;
     for (Run run : runs) {
-      byteCount += run.getRawBytes();
+      byteCount += run.getRawBytes() / run.getTableCount();
     }
     return byteCount;
   }
 
+  /** Counts an average table's part of each packed run. */
   static long sumSizeBytes(Collection<Run> runs) {
     long byteCount = 0;
     for (Run run : runs) {
-      byteCount += run.getSizeBytes();
+      byteCount += run.getSizeBytes() / run.getTableCount();
     }
     return byteCount;
   }
@@ -74,17 +93,48 @@ final class SegmentRuns {
     return false;
   }
 
-  /** Returns the sets of runs that may be merged: those of each window, and the removals. */
+  /**
+   * Returns the sets of runs that may be merged: those of each window, the removals, and the packed
+   * ones.
+   */
   static Collection<List<Run>> groupRuns(List<Run> runs) {
-    Map<Long, List<Run>> groups = new HashMap<>();
+    // There are few groups, and adjacent runs are mostly of the latest.
+    List<List<Run>> groups = new ArrayList<>(2);
     for (Run run : runs) {
-      groups.computeIfAbsent(getGroupKey(run), _ -> new ArrayList<>()).add(run);
+      int index = groups.size() - 1;
+      while (index >= 0 && getGroupKey(groups.get(index).getFirst()) != getGroupKey(run)) {
+        index--;
+      }
+      if (index < 0) {
+        index = groups.size();
+        groups.add(new ArrayList<>());
+      }
+      groups.get(index).add(run);
     }
-    return groups.values();
+    return groups;
   }
 
   static long getGroupKey(Run run) {
-    return run.getLabel().removals() ? Long.MIN_VALUE : run.getLabel().windowEndMicros();
+    if (run.isPacked()) {
+      return PACKED_GROUP;
+    }
+    return run.getLabel().removals() ? REMOVAL_GROUP : run.getLabel().windowEndMicros();
+  }
+
+  boolean isCompacting(Run run) {
+    return run.isPacked() ? unpacking : run.compacting;
+  }
+
+  void setCompacting(List<Run> inputs, boolean compacting) {
+    for (Run run : inputs) {
+      if (run.isPacked()) {
+        unpacking = compacting;
+        unpackedAtMillis = System.currentTimeMillis();
+        run.getPacking().unpackingPlanned = true;
+      } else {
+        run.compacting = compacting;
+      }
+    }
   }
 
   List<Run> listAllRuns() {

@@ -98,8 +98,13 @@ final class StoredRow {
     return valueEnd - valueOffset;
   }
 
-  void writeRowKey(ByteBuffer output) {
-    output.put(keyData, keyOffset + RowFormat.HASH_BYTES, getKeyLength() - RowFormat.HASH_BYTES);
+  /** Writes the key without its hash, which follows {@code prefixBytes}. */
+  void writeKeyWithoutHash(ByteBuffer output, int prefixBytes) {
+    if (prefixBytes > 0) {
+      output.put(keyData, keyOffset, prefixBytes);
+    }
+    int rowKeyOffset = keyOffset + prefixBytes + RowFormat.HASH_BYTES;
+    output.put(keyData, rowKeyOffset, keyEnd - rowKeyOffset);
   }
 
   /**

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.protocol.schema.RangeKeys;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
@@ -16,11 +18,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +41,7 @@ final class RowStoreFaultTest {
   private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 12);
   private static final int STEP_COUNT = 500;
   private static final int KEYSPACE_COUNT = 3;
+  private static final int MANY_TABLE_COUNT = 12;
   private static final long TTL_MICROS = 100_000_000;
   private static final long GRACE_MICROS = TTL_MICROS / 4;
 
@@ -52,7 +57,11 @@ final class RowStoreFaultTest {
   private final List<Consumer<LocalRowStore>> log = new ArrayList<>();
   private SplittableRandom random;
   private StoreDriver driver;
-  private ExpiryRule rule;
+  private RowStoreSettings settings = SETTINGS;
+
+  /** By table id, from {@link TestRows#TABLE_ID}. */
+  private List<ExpiryRule> rules;
+
   private long nowMicros = 10 * TTL_MICROS;
   private long nextPosition;
   private int durableLogLength;
@@ -70,20 +79,39 @@ final class RowStoreFaultTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void faultsNeverChangeAnAnswer(long seed) throws IOException {
-    random = new SplittableRandom(seed);
+    rules = Collections.singletonList(createRule((int) seed));
+    runSteps(seed);
+  }
+
+  /** Most flushes write packed runs. Without a short erasure delay, many of them accumulate. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void faultsNeverChangeAnAnswerOfManyTables(long seed) throws IOException {
+    rules = IntStream.range(0, MANY_TABLE_COUNT).mapToObj(RowStoreFaultTest::createRule).toList();
+    settings = seed % 2 == 0 ? SETTINGS : SETTINGS.withErasureDelay(Duration.ofDays(1));
+    runSteps(seed);
+  }
+
+  private static ExpiryRule createRule(int index) {
     Duration ttl = Duration.ofNanos(TTL_MICROS * 1000);
-    rule =
-        switch ((int) seed % 4) {
-          case 0 -> null;
-          case 1 -> TestRows.createRule(ttl, null);
-          case 2 -> TestRows.createRule(ttl, TestRows.KEY_COLUMN);
-          default -> TestRows.createRule(ttl, TestRows.VALUE_COLUMN);
-        };
-    driver = new StoreDriver(markerDirectory, SETTINGS, _ -> disk);
+    return switch (index % 4) {
+      case 0 -> null;
+      case 1 -> TestRows.createRule(ttl, null);
+      case 2 -> TestRows.createRule(ttl, TestRows.KEY_COLUMN);
+      default -> TestRows.createRule(ttl, TestRows.VALUE_COLUMN);
+    };
+  }
+
+  private void runSteps(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    driver = new StoreDriver(markerDirectory, settings, _ -> disk);
     for (int step = 0; step < STEP_COUNT; step++) {
       nowMicros += random.nextLong(TTL_MICROS / 100);
       try {
         runRandomStep(random.nextInt(KEYSPACE_COUNT));
+        if (rules.size() > 1) {
+          runManyTableStep(random.nextInt(KEYSPACE_COUNT), chooseTable());
+        }
       } catch (IllegalStateException failure) {
         assertThat(failure).hasRootCauseMessage("injected power loss");
         recoverStore();
@@ -93,22 +121,24 @@ final class RowStoreFaultTest {
     flipBitsAndRead();
   }
 
-  private Retention getRetention() {
-    return new Retention(rule, nowMicros, nowMicros - GRACE_MICROS);
+  private int chooseTable() {
+    return TABLE_ID + (rules.size() == 1 ? 0 : random.nextInt(rules.size()));
+  }
+
+  private Retention getRetention(int tableId) {
+    return new Retention(rules.get(tableId - TABLE_ID), nowMicros, nowMicros - GRACE_MICROS);
   }
 
   private void runRandomStep(int keyspace) throws IOException {
     driver.runUntil(() -> !driver.getStore().isOverloaded());
     int choice = random.nextInt(200);
     if (choice < 110) {
-      var batch = new RowBatch(TABLE_ID, nextPosition, nowMicros, createRows());
-      nextPosition += batch.rows().rowCount();
-      models.get(keyspace).writeBatch(batch);
-      applyOperation(store -> store.write(keyspace, List.of(batch)));
+      writeRows(keyspace, chooseTable(), createRows(60));
     } else if (choice < 118) {
-      RowBlock keys = createRows();
-      models.get(keyspace).removeKeys(TABLE_ID, keys);
-      applyOperation(store -> store.removeKeys(keyspace, TABLE_ID, keys));
+      int tableId = chooseTable();
+      RowBlock keys = createRows(60);
+      models.get(keyspace).removeKeys(tableId, keys);
+      applyOperation(store -> store.removeKeys(keyspace, tableId, keys));
     } else if (choice < 119) {
       models.get(keyspace).dropAllTables();
       applyOperation(store -> store.dropKeyspace(keyspace));
@@ -123,14 +153,60 @@ final class RowStoreFaultTest {
     }
   }
 
+  private void runManyTableStep(int keyspace, int tableId) {
+    int choice = random.nextInt(100);
+    if (choice < 70) {
+      for (int count = 0; count < 2 * rules.size(); count++) {
+        writeRows(keyspace, chooseTable(), createRows(3));
+      }
+    } else if (choice < 75) {
+      var range = new RowRange(StoreDriver.createPrefix(random.nextInt(40)), null, null, false);
+      writeRows(
+          keyspace,
+          tableId,
+          RangeKeys.stampKeys(
+              RowBlock.forMutation(RangeKeys.encodeRange(range), null), nextPosition));
+    } else if (choice < 76) {
+      models.get(keyspace).dropTable(tableId);
+      applyOperation(store -> store.dropTable(keyspace, tableId));
+    } else if (choice < 80) {
+      checkSnapshotAfterWrites(keyspace);
+    } else {
+      assertThat(checkRows(keyspace, createQuery())).as("is intact").isTrue();
+    }
+  }
+
+  private void checkSnapshotAfterWrites(int keyspace) {
+    RowStore.Snapshot snapshot = driver.getStore().openSnapshot(keyspace);
+    RowModel expected = models.get(keyspace).createCopy();
+    for (int count = 0; count < rules.size(); count++) {
+      writeRows(keyspace, TABLE_ID + count, createRows(3));
+    }
+    startCheckpoint();
+    for (int count = 0; count < 4; count++) {
+      expected.checkPages(
+          driver,
+          (query, onRead) -> snapshot.read(query, onRead, StoreDriver::failOnDamage),
+          createQuery());
+    }
+    snapshot.release();
+  }
+
+  private void writeRows(int keyspace, int tableId, RowBlock rows) {
+    var batch = new RowBatch(tableId, nextPosition, nowMicros, rows);
+    nextPosition += rows.rowCount();
+    models.get(keyspace).writeBatch(batch);
+    applyOperation(store -> store.write(keyspace, List.of(batch)));
+  }
+
   private void applyOperation(Consumer<LocalRowStore> operation) {
     log.add(operation);
     operation.accept(driver.getStore());
   }
 
-  private RowBlock createRows() {
+  private RowBlock createRows(int rowCountBound) {
     var rows = new RowBlock.Builder();
-    for (int count = random.nextInt(1, 60); count > 0; count--) {
+    for (int count = random.nextInt(1, rowCountBound); count > 0; count--) {
       byte[] key =
           TestRows.createTimestampKey(
               random.nextInt(40), chooseTime() / (TTL_MICROS / 8) * (TTL_MICROS / 8));
@@ -158,8 +234,9 @@ final class RowStoreFaultTest {
             ? RowRange.ALL
             : new RowRange(
                 StoreDriver.createPrefix(random.nextInt(40)), null, null, random.nextBoolean());
+    int tableId = chooseTable();
     return new RowQuery(
-        TABLE_ID, range, Limits.MAX_PAGE_ROWS, random.nextBoolean(), getRetention());
+        tableId, range, Limits.MAX_PAGE_ROWS, random.nextBoolean(), getRetention(tableId));
   }
 
   /** Returns false if the store reports damage. */
@@ -170,7 +247,11 @@ final class RowStoreFaultTest {
           driver.findPage(
               keyspace,
               new RowQuery(
-                  TABLE_ID, range, query.limit(), query.includeTombstones(), query.retention()));
+                  query.tableId(),
+                  range,
+                  query.limit(),
+                  query.includeTombstones(),
+                  query.retention()));
       if (page.isEmpty()) {
         assertThat(driver.getStore().isDamaged(keyspace)).isTrue();
         return false;
@@ -186,7 +267,8 @@ final class RowStoreFaultTest {
     driver.runUntil(() -> !checkpointInProgress);
     checkpointInProgress = true;
     int logLength = log.size();
-    Retention retention = getRetention();
+    List<Retention> retentions =
+        IntStream.range(0, rules.size()).mapToObj(index -> getRetention(TABLE_ID + index)).toList();
     driver
         .getStore()
         .checkpointStates(
@@ -195,7 +277,9 @@ final class RowStoreFaultTest {
               checkpointInProgress = false;
               durableLogLength = logLength;
               for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
-                driver.getStore().setRetention(keyspace, TABLE_ID, retention);
+                for (int index = 0; index < retentions.size(); index++) {
+                  driver.getStore().setRetention(keyspace, TABLE_ID + index, retentions.get(index));
+                }
               }
             });
   }
@@ -224,19 +308,18 @@ final class RowStoreFaultTest {
     }
     reopenStore();
     for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
-      assertThat(
-              checkRows(
-                  keyspace,
-                  new RowQuery(TABLE_ID, RowRange.ALL, Limits.MAX_PAGE_ROWS, true, getRetention())))
-          .as("is intact")
-          .isTrue();
+      for (int tableId = TABLE_ID; tableId < TABLE_ID + rules.size(); tableId++) {
+        var scan =
+            new RowQuery(tableId, RowRange.ALL, Limits.MAX_PAGE_ROWS, true, getRetention(tableId));
+        assertThat(checkRows(keyspace, scan)).as("is intact").isTrue();
+      }
     }
   }
 
   private void losePowerDuringRecovery() {
     disk.schedulePowerLoss(random.nextInt(8));
     try {
-      new StoreDriver(markerDirectory, SETTINGS, _ -> disk).close();
+      new StoreDriver(markerDirectory, settings, _ -> disk).close();
     } catch (IOException failure) {
       assertThat(failure).hasMessage("injected power loss");
     }
@@ -245,7 +328,7 @@ final class RowStoreFaultTest {
 
   private void reopenStore() throws IOException {
     checkpointInProgress = false;
-    driver = new StoreDriver(markerDirectory, SETTINGS, _ -> disk);
+    driver = new StoreDriver(markerDirectory, settings, _ -> disk);
     byte[] state = driver.getStore().getRecoveredState(0);
     int logLength = state == null ? 0 : ByteBuffer.wrap(state).getInt();
     assertThat(logLength).as("the recovered position").isGreaterThanOrEqualTo(durableLogLength);
