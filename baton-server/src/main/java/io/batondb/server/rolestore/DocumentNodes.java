@@ -30,6 +30,11 @@ record DocumentNodes(String rootPath, RoleStoreLogin login) {
         node.substring(node.lastIndexOf('/') + 1).replace(":", "%2F"), StandardCharsets.UTF_8);
   }
 
+  /** Returns whether the absolute path {@code node} holds a document of {@code directory}. */
+  static boolean isInDirectory(String node, String directory) {
+    return node.startsWith(directory + ":", node.lastIndexOf('/') + 1);
+  }
+
   /** Returns {@code rootPath} and its ancestors, from the top down. */
   List<String> listRootAndAncestors() {
     return IntStream.rangeClosed(1, rootPath.length())

@@ -23,6 +23,7 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.watch.WatchManagerFactory;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,8 @@ public final class RoleStoreMember implements AutoCloseable {
       Map.of(
           "zookeeper.admin.enableServer",
           "false",
+          WatchManagerFactory.ZOOKEEPER_WATCH_MANAGER_NAME,
+          FilteringWatchManager.class.getName(),
           "zookeeper.tcpKeepAlive",
           "true",
           "zookeeper.fastleader.maxNotificationInterval",

@@ -155,6 +155,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
 
   @Override
   public void watch(String path, Consumer<Document> listener) {
+    if (!FilteringWatchManager.isWatchable(path)) {
+      throw new IllegalArgumentException("the members send no notifications for path=" + path);
+    }
     Consumer<Document> recorder = unknownFields::recordDocument;
     var watch = new Watch(path, recorder.andThen(listener));
     watches.add(watch);

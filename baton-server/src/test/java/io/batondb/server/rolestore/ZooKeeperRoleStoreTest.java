@@ -37,6 +37,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -163,6 +165,29 @@ class ZooKeeperRoleStoreTest {
     waitUntil("the change arrives", () -> versions.contains("roles@2"));
     assertThat(commit(writer, put("links/a:b", 0))).isEqualTo(Outcome.COMMITTED);
     waitUntil("the new document arrives", () -> versions.contains("links/a:b@1"));
+  }
+
+  @Test
+  void memberSendsNoNotificationForServerRecordsAndHistory() throws Exception {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    assertThat(commit(store, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    var paths = new CopyOnWriteArrayList<String>();
+    var client = new ZooKeeper(ensemble.getClientAddress(1), 10_000, _ -> {});
+    try {
+      client.addWatch(
+          ensemble.getAccess(1).rootPath(),
+          event -> paths.add(DocumentNodes.getDocumentPath(String.valueOf(event.getPath()))),
+          AddWatchMode.PERSISTENT_RECURSIVE);
+      commit(store, put("servers/1", 0), put("history/a", 0), put("loads/1-servers:1", 0));
+      commit(store, put("servers/1", 1), put("roles", 1));
+      waitUntil("the last change arrives", () -> paths.contains("roles"));
+      assertThat(paths).containsExactly("loads/1-servers:1", "roles");
+    } finally {
+      client.close();
+    }
+    assertThatThrownBy(() -> store.watch("servers/1", _ -> {}))
+        .hasMessageContaining("path=servers/1");
   }
 
   @Test

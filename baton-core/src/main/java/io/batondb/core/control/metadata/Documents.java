@@ -29,6 +29,7 @@ public final class Documents {
   public static final String ADMIN_CHANGES = "admin-changes";
   public static final String ACTIONS = "actions";
   public static final String HISTORY = "history";
+  public static final String SERVERS = "servers";
   public static final String LOSSES = "losses";
   public static final String RECOVERIES = "recoveries";
   public static final String FAILOVER_POLICY = "failover-policy";
@@ -118,7 +119,7 @@ public final class Documents {
   }
 
   public static String getServerPath(int serverId) {
-    return "servers/" + serverId;
+    return SERVERS + "/" + serverId;
   }
 
   public static String getReleasePath(int serverId) {

@@ -18,7 +18,7 @@ public interface RoleStore {
   /**
    * Delivers the document at {@code path}, and every document below it, now and whenever one
    * changes, also across lost connections. Versions may be skipped or repeated, and may arrive
-   * late.
+   * late. The servers' records and the history cannot be watched.
    */
   void watch(String path, Consumer<Document> listener);
 
