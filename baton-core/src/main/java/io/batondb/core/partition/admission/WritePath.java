@@ -20,6 +20,7 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.ServerTimes;
@@ -56,6 +57,7 @@ public final class WritePath {
 
   private final LogTimer logTimer;
   private final HeldWrites heldWrites;
+  private final Consumer<HeldWrites.Write> decideReleasedWrite = this::decideReleasedWrite;
   private final Runnable requestFlush;
   private boolean releaseScheduled;
 
@@ -134,16 +136,10 @@ public final class WritePath {
     var write =
         new HeldWrites.Write(
             request, responder, context.scheduler().getMessageDelayNanos(), arrivedAtNanos);
-    if (!heldWrites.hasReleasedWrites()) {
+    if (heldWrites.hasReleasedWrites()) {
+      heldWrites.queueBehindReleased(write, decideReleasedWrite);
+    } else {
       decideWrite(write, arrivedAtNanos);
-      return;
-    }
-    // The write must not overtake its producer's earlier ones, and the queue must not grow.
-    heldWrites.addReleased(write);
-    for (long excessBytes = write.estimateBytes(); excessBytes > 0; ) {
-      HeldWrites.Write oldest = heldWrites.removeReleased();
-      excessBytes -= oldest.estimateBytes();
-      decideWrite(oldest, arrivedAtNanos);
     }
   }
 
@@ -397,25 +393,37 @@ public final class WritePath {
     if (heldWrites.countReleasedWrites() > MIN_BACKLOG_WRITES) {
       admission.delayBulkWrites();
     }
-    int limit = admission.isOpen(tail) ? heldWrites.takeSliceSize() : Integer.MAX_VALUE;
-    long nowNanos = context.getNanoTime();
-    for (int count = 0; count < limit && heldWrites.hasReleasedWrites(); count++) {
-
-      decideWrite(heldWrites.removeReleased(), nowNanos);
-      backlogPosition = tail == null ? 0 : tail.getPosition();
+    if (admission.isOpen(tail)) {
+      heldWrites.takeSlice(this::isApplied, decideReleasedWrite);
+    } else {
+      heldWrites.takeAll(decideReleasedWrite);
     }
     if (heldWrites.hasReleasedWrites() && !releaseScheduled) {
       releaseScheduled = true;
       context
           .scheduler()
           .schedule(
-              Duration.ZERO,
+              Duration.ofNanos(heldWrites.getSliceDelayNanos()),
               () -> {
                 releaseScheduled = false;
                 decideReleasedWrites();
                 requestFlush.run();
               });
     }
+  }
+
+  private void decideReleasedWrite(HeldWrites.Write write) {
+    decideWrite(write, context.getNanoTime());
+    backlogPosition = tail == null ? 0 : tail.getPosition();
+  }
+
+  private boolean isApplied(HeldWrites.Write write) {
+    Batch batch = write.request().batch();
+    return batch.producer().kind() == ProducerId.Kind.CLIENT
+        && batch.sequence()
+            <= log.getState()
+                .getCursors()
+                .getSequence(batch.producer(), log.getHead().timeMillis());
   }
 
   /**
