@@ -158,6 +158,15 @@ public final class BatonClient implements AutoCloseable {
     return dispatcher.submit(prepareRows(rows, copies -> core.putAtomically(table, copies)));
   }
 
+  /** Like {@link #putAtomically}, for any writes of distinct rows, if all their conditions hold. */
+  public AtomicResult writeAtomically(String table, List<RowWrite> writes) {
+    return dispatcher.call(prepareAtomicWrites(table, writes));
+  }
+
+  public CompletableFuture<AtomicResult> writeAtomicallyAsync(String table, List<RowWrite> writes) {
+    return dispatcher.submit(prepareAtomicWrites(table, writes));
+  }
+
   /**
    * Sets the columns of {@code row}, and keeps the other columns of the row with its key. A missing
    * row is created. The leader merges the two, so concurrent writers of different columns lose
@@ -448,9 +457,14 @@ public final class BatonClient implements AutoCloseable {
   private Operation<ConditionalResult> prepareUpdate(
       String table, RowWrite.Kind kind, Map<String, ?> row, Condition condition) {
     var copier = new RowCopier();
-    var write = new RowWrite(kind, copier.copyRow(row), condition);
-    copier.countRow(condition.columns());
+    RowWrite write = copier.copyWrite(new RowWrite(kind, row, condition));
     return new Operation<>(copier.getByteCount(), () -> core.updateRow(table, write));
+  }
+
+  private Operation<AtomicResult> prepareAtomicWrites(String table, List<RowWrite> writes) {
+    var copier = new RowCopier();
+    List<RowWrite> copies = writes.stream().map(copier::copyWrite).toList();
+    return new Operation<>(copier.getByteCount(), () -> core.writeAtomically(table, copies));
   }
 
   private Operation<Page> prepareQuery(String table, KeyRange range, ReadOptions options) {

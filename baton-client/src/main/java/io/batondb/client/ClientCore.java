@@ -133,7 +133,7 @@ public final class ClientCore {
             table,
             List.of(Map.of()),
             collectColumns(rows),
-            (handle, item) -> handle.encodeAtomicPut(rows))
+            (handle, item) -> Mutation.encodeAtomically(rows, handle::encodePut))
         .get(0);
   }
 
@@ -147,6 +147,17 @@ public final class ClientCore {
             (handle, item) -> call.encodeMutation(handle))
         .get(0)
         .thenCompose(call::fetchResult);
+  }
+
+  /** Decides {@code writes} together, in order with the table's other writes. */
+  public CompletableFuture<AtomicResult> writeAtomically(String table, List<RowWrite> writes) {
+    var call = new AtomicCall(writes);
+    var columns = new HashSet<String>();
+    writes.forEach(write -> columns.addAll(write.collectColumns()));
+    return writeRows(
+            table, List.of(Map.of()), columns, (handle, item) -> call.encodeMutation(handle))
+        .get(0)
+        .thenCompose(receipt -> call.fetchResult(this, receipt));
   }
 
   /** Writes mutations that the caller has encoded, and returns a future for each. */
@@ -269,17 +280,17 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Page> query(String table, KeyRange range, ReadOptions options) {
-    return readPage(
-        table,
-        List.of(),
-        codec ->
-            codec.createRange(
-                range.partitionKey(), range.fromInclusive(), range.toExclusive(), range.reverse()),
-        options);
+    return readPage(table, List.of(), range::encode, options);
   }
 
   public CompletableFuture<Page> scan(String table, ReadOptions options) {
     return readPage(table, List.of(), codec -> RowRange.ALL, options);
+  }
+
+  /** Returns a reader of encoded rows of {@code table}, whose timeout starts now. */
+  public RangeReader createRangeReader(TableHandle table) {
+    return new RangeReader(
+        router, table, ReadOptions.STRONG, router.computeDeadline(timeout), reservePageBytes);
   }
 
   private CompletableFuture<Page> readPage(

@@ -1,12 +1,9 @@
 package io.batondb.client;
 
-import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
-import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
@@ -29,13 +26,13 @@ final class PageReader {
   /** A decoded cell is an entry of a linked map, and perhaps a boxed value. */
   private static final long DECODED_CELL_BYTES = 80;
 
-  private final Router router;
+  private final RangeReader reader;
   private final int rowLimit;
   private final TableResolver tables;
   private final TableHandle table;
   private final RowRange range;
   private final ReadOptions options;
-  private final long deadlineNanos;
+
   private final CompletableFuture<Page> result = new CompletableFuture<>();
   private final LongConsumer reserveBytes;
 
@@ -56,12 +53,12 @@ final class PageReader {
       long deadlineNanos,
       LongConsumer reserveBytes) {
     this.reserveBytes = reserveBytes;
-    this.router = router;
+    reader = new RangeReader(router, table, options, deadlineNanos, reserveBytes);
     this.tables = tables;
     this.table = table;
     this.range = range;
     this.options = options;
-    this.deadlineNanos = deadlineNanos;
+
     rowLimit =
         Math.min(
             options.limit(), Limits.getMaxDecodedRowCount(table.table().schema().columns().size()));
@@ -79,19 +76,10 @@ final class PageReader {
 
   private void sendRequest(PageToken start) {
     requestCount++;
-    router.call(
-        options.consistency() == Consistency.STRONG
-            ? Destination.OWNER_LEADER
-            : new Destination.Replica(options.cluster()),
-        new ReadRequest(
-            start.partition(),
-            table.catalogVersion(),
-            table.table().id(),
-            options.consistency(),
-            start.getRemainder(range),
-            rowLimit - rowCount),
-        ReadResponse.class,
-        deadlineNanos,
+    reader.sendRequest(
+        start.partition(),
+        start.getRemainder(range),
+        rowLimit - rowCount,
         response -> receiveResponse(start.partition(), response),
         result::completeExceptionally);
   }

@@ -59,11 +59,10 @@ final class PartitionWriter {
       return mutation.onOutcome() != null;
     }
 
-    int countBytes() {
-      return write().rows().length()
-          + (isUpdate()
-              ? write().attributes().updates().get(0).condition().expectedValue().length
-              : 0);
+    void failIfRefused(UpdateOutcome outcome) {
+      if (outcome.refusal() != null) {
+        result.completeExceptionally(outcome.refusal().toException());
+      }
     }
 
     boolean hasEventTime() {
@@ -109,20 +108,23 @@ final class PartitionWriter {
 
   /**
    * Rows that may have been refused for another's event time are sent again one by one, unless a
-   * later write is in flight.
+   * later write is in flight. Puts that lack a new column are sent again as partial writes.
    */
   private void handleFailure(List<QueuedRow> rows, BatonException exception) {
     ErrorCode code = exception.getCode();
-    if ((code == ErrorCode.CONFLICT || code == ErrorCode.INVALID_REQUEST)
-        && rows.size() > 1
-        && pipeline.isEmpty()
-        && rows.stream().anyMatch(QueuedRow::hasEventTime)) {
+    boolean lacksColumn =
+        code == ErrorCode.CONFLICT && rows.get(0).write().attributes().rowWidth() != 0;
+    if (lacksColumn
+        || ((code == ErrorCode.CONFLICT || code == ErrorCode.INVALID_REQUEST)
+            && rows.size() > 1
+            && pipeline.isEmpty()
+            && rows.stream().anyMatch(QueuedRow::hasEventTime))) {
       for (int index = rows.size() - 1; index >= 0; index--) {
         QueuedRow row = rows.get(index);
         queue.addFirst(
             new QueuedRow(
-                row.mutation(),
-                true,
+                lacksColumn ? row.mutation().toPartialWrite(row::failIfRefused) : row.mutation(),
+                !lacksColumn,
                 row.startNanos(),
                 row.dispatchNanos(),
                 row.deadlineNanos(),
@@ -144,7 +146,7 @@ final class PartitionWriter {
       return List.of(first);
     }
     var rows = new ArrayList<>(List.of(first));
-    int byteCount = first.countBytes();
+    int byteCount = first.mutation().countBytes();
     Set<ByteBuffer> updatedKeys =
         first.isUpdate()
             ? new HashSet<>(List.of(ByteBuffer.wrap(first.mutation().copyKey())))
@@ -156,7 +158,7 @@ final class PartitionWriter {
             || (rows.size() < RowUpdate.MAX_BATCH_SIZE
                 && updatedKeys.add(ByteBuffer.wrap(queue.getFirst().mutation().copyKey()))))) {
       QueuedRow next = queue.removeFirst();
-      byteCount += next.countBytes();
+      byteCount += next.mutation().countBytes();
       rows.add(next);
     }
     return rows;
@@ -165,6 +167,7 @@ final class PartitionWriter {
   private boolean isShareable(QueuedRow row) {
     long leadMicros = row.mutation().eventTimeMicros() - lastVersion;
     return !row.exclusive()
+        && !RowUpdate.isAtomic(row.write().attributes().updates())
         && (!row.hasEventTime()
             || (leadMicros <= MAX_SHARED_EVENT_LEAD_MICROS
                 && leadMicros >= -MAX_SHARED_EVENT_AGE_MICROS));
@@ -178,6 +181,7 @@ final class PartitionWriter {
         && first.write().attributes().hasCondition() == next.write().attributes().hasCondition()
         && RangeKeys.startsWithRangeKey(first.write().rows())
             == RangeKeys.startsWithRangeKey(next.write().rows())
+        && first.write().attributes().rowWidth() == next.write().attributes().rowWidth()
         && first.write().tableId() == next.write().tableId()
         && first.write().catalogVersion() == next.write().catalogVersion()
         && first.write().requiredEpoch() == next.write().requiredEpoch()

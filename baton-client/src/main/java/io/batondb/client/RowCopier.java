@@ -34,6 +34,17 @@ final class RowCopier {
     }
   }
 
+  /** A condition has copied its values already. */
+  RowWrite copyWrite(RowWrite write) {
+    countRow(write.condition().columns());
+    for (Condition.Comparison comparison : write.condition().comparisons()) {
+      comparison
+          .values()
+          .forEach(value -> byteCount += COLUMN_OVERHEAD_BYTES + countValueBytes(value));
+    }
+    return new RowWrite(write.kind(), copyRow(write.row()), write.condition());
+  }
+
   KeyRange copyRange(KeyRange range) {
     byteCount += ROW_OVERHEAD_BYTES;
     return new KeyRange(
@@ -41,7 +52,9 @@ final class RowCopier {
             ? copyValues(values)
             : copyValue(range.partitionKey()),
         copyValues(range.fromInclusive()),
+        copyValues(range.fromExclusive()),
         copyValues(range.toExclusive()),
+        copyValues(range.toInclusive()),
         range.reverse());
   }
 

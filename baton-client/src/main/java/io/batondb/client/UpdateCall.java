@@ -1,13 +1,9 @@
 package io.batondb.client;
 
-import io.batondb.producer.PartitionWrite;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.message.BatchAttributes;
-import io.batondb.protocol.message.RowUpdate;
 import io.batondb.protocol.message.UpdateOutcome;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowTags;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,30 +30,9 @@ public final class UpdateCall {
    * @throws BatonException if the row or the condition is invalid
    */
   public Mutation encodeMutation(TableHandle handle) {
-    Mutation plain =
-        switch (write.kind()) {
-          case PUT -> handle.encodePut(write.row());
-          case PATCH -> handle.encodeColumns(write.row());
-          case DELETE -> handle.encodeDelete(write.row());
-        };
-    var update =
-        new RowUpdate(
-            write.condition().encode(handle.codec()),
-            write.kind() == RowWrite.Kind.PATCH
-                ? handle.codec().findValuePositions(write.row().keySet())
-                : null);
-    PartitionWrite rows = plain.write();
+    Mutation mutation = handle.encodeUpdate(write, outcome -> receivedOutcome = outcome);
     table = handle;
-    return new Mutation(
-        plain.partition(),
-        new PartitionWrite(
-            rows.tableId(),
-            rows.catalogVersion(),
-            rows.rows(),
-            BatchAttributes.NONE.withUpdates(List.of(update)),
-            rows.requiredEpoch()),
-        Mutation.NO_EVENT_TIME,
-        outcome -> receivedOutcome = outcome);
+    return mutation;
   }
 
   /**

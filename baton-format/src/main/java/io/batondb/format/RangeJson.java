@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The JSON form of a range delete: {@code row} has the partition key columns, and {@code from} and
- * {@code to} are arrays with values of the leading sort key columns.
+ * {@code to} are arrays with values of the leading sort key columns. An exclusive start is named
+ * {@code after} instead, and an inclusive end {@code through}.
  */
 public final class RangeJson {
   /** The {@code operation} of a range delete in loss reports and change feeds. */
@@ -29,13 +30,19 @@ public final class RangeJson {
     DeletedRange range = codec.decodeDeletedRange(key);
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("row", RowJson.toJsonObject(codec.toPartitionColumns(range.partitionKey())));
-    fields.put("from", formatBound(range.from()));
-    fields.put("to", formatBound(range.to()));
+    fields.putAll(formatBounds(range));
     return fields;
   }
 
-  /** Returns {@code from} or {@code to}. */
-  public static List<@Nullable Object> formatBound(List<Object> values) {
+  /** Returns the two bounds of {@code range} by their names. */
+  public static Map<String, Object> formatBounds(DeletedRange range) {
+    Map<String, Object> bounds = new LinkedHashMap<>();
+    bounds.put(range.excludesFrom() ? "after" : "from", formatBound(range.from()));
+    bounds.put(range.includesTo() ? "through" : "to", formatBound(range.to()));
+    return bounds;
+  }
+
+  private static List<@Nullable Object> formatBound(List<Object> values) {
     List<@Nullable Object> bound = new ArrayList<>();
     values.forEach(value -> bound.add(RowJson.toJsonValue(value)));
     return bound;
@@ -51,9 +58,10 @@ public final class RangeJson {
     return RangeKeys.encodeRange(
         codec.createRange(
             RowCodec.toPartitionKey(partitionValues),
-            parseBound(codec, sortColumns, fields.path("from")),
-            parseBound(codec, sortColumns, fields.path("to")),
-            false));
+            parseBound(codec, sortColumns, fields.path(fields.has("after") ? "after" : "from")),
+            fields.has("after"),
+            parseBound(codec, sortColumns, fields.path(fields.has("through") ? "through" : "to")),
+            fields.has("through")));
   }
 
   private static List<Object> parseBound(RowCodec codec, List<Column> columns, JsonNode bound) {

@@ -98,7 +98,7 @@ public record Batch(
   public int countPayloadBytes() {
     int byteCount = rows.length();
     for (int index = 0; index < attributes.updates().size(); index++) {
-      byteCount += attributes.updates().get(index).condition().expectedValue().length;
+      byteCount += attributes.updates().get(index).condition().estimateBytes();
     }
     return byteCount;
   }

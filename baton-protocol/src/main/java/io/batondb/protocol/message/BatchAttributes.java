@@ -1,5 +1,6 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.schema.RowCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param decisions only in the stream, in the result of a request with {@code updates}
  * @param hashPath only in the request of a load: the {@link ChunkTree#getPath path} from the rows
  *     to {@code contentHash}
+ * @param rowWidth the {@link RowCodec#getRowWidth width} of a schema of the table. In a client's
+ *     request, the puts stand for partial writes of all its columns, and are refused with CONFLICT
+ *     if the table has more. In the stream, it announces that rows may have that many.
  */
 public record BatchAttributes(
     long contentHash,
@@ -28,7 +32,8 @@ public record BatchAttributes(
     long sourceTimeMicros,
     List<RowUpdate> updates,
     @Nullable Decisions decisions,
-    List<Long> hashPath) {
+    List<Long> hashPath,
+    int rowWidth) {
   /** Those of a client's plain write. */
   public static final BatchAttributes NONE = new BatchAttributes(0, 0, 0, 0, 0);
 
@@ -46,7 +51,23 @@ public record BatchAttributes(
         sourceTimeMicros,
         List.of(),
         null,
-        List.of());
+        List.of(),
+        0);
+  }
+
+  public BatchAttributes withRowWidth(int width) {
+    return width == rowWidth
+        ? this
+        : new BatchAttributes(
+            contentHash,
+            loadVersion,
+            previousDigest,
+            sourceBranchId,
+            sourceTimeMicros,
+            updates,
+            decisions,
+            hashPath,
+            width);
   }
 
   /** Returns the attributes of a load's chunk with {@code nextPath}. */
@@ -54,19 +75,19 @@ public record BatchAttributes(
     return nextPath.equals(hashPath)
         ? this
         : new BatchAttributes(
-            contentHash, loadVersion, previousDigest, 0, 0, List.of(), null, nextPath);
+            contentHash, loadVersion, previousDigest, 0, 0, List.of(), null, nextPath, 0);
   }
 
   /** Returns the attributes of a client or a named producer with {@code nextUpdates}. */
   public BatchAttributes withUpdates(List<RowUpdate> nextUpdates) {
     return nextUpdates.isEmpty()
         ? this
-        : new BatchAttributes(contentHash, 0, 0, 0, 0, nextUpdates, null, List.of());
+        : new BatchAttributes(contentHash, 0, 0, 0, 0, nextUpdates, null, List.of(), 0);
   }
 
   /** Returns the attributes with which the result of {@link #updates} is appended. */
   public BatchAttributes withDecisions(Decisions nextDecisions) {
-    return new BatchAttributes(contentHash, 0, 0, 0, 0, List.of(), nextDecisions, List.of());
+    return new BatchAttributes(contentHash, 0, 0, 0, 0, List.of(), nextDecisions, List.of(), 0);
   }
 
   /** Returns whether any of {@link #updates} has a condition. */
@@ -107,7 +128,7 @@ public record BatchAttributes(
   /** Returns these attributes without the fields that {@code kind} may not set. */
   public BatchAttributes restrictTo(ProducerId.Kind kind) {
     return switch (kind) {
-      case CLIENT -> NONE.withUpdates(updates);
+      case CLIENT -> NONE.withRowWidth(rowWidth).withUpdates(updates);
       case NAMED -> forNamedWrite(contentHash).withUpdates(updates);
       case LOAD -> forChunk(loadVersion, contentHash, previousDigest).withHashPath(hashPath);
       case INBOUND -> forLink(sourceBranchId, sourceTimeMicros);

@@ -1,8 +1,7 @@
 package io.batondb.protocol.message;
 
 import io.batondb.protocol.schema.RowTags;
-import io.batondb.protocol.schema.ValueFields;
-import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +9,16 @@ import org.jspecify.annotations.Nullable;
  * never modified.
  *
  * @param tag the row's {@link RowTags tag}, or {@link RowTags#NONE} for any
- * @param columns the {@link ValueFields positions} at which the row must equal {@code
- *     expectedValue}. A missing row has null in every column.
+ * @param comparisons a missing row has null in every column
  */
-public record RowCondition(Presence presence, long tag, BitSet columns, byte[] expectedValue) {
-  private static final byte[] NULL_FIELDS = {};
+public record RowCondition(Presence presence, long tag, List<FieldComparison> comparisons) {
+  /** The most comparisons of one write, which may have several rows. */
+  public static final int MAX_COMPARISON_COUNT = 1024;
 
-  public static final RowCondition ALWAYS =
-      new RowCondition(Presence.ANY, RowTags.NONE, new BitSet(), NULL_FIELDS);
+  public static final RowCondition ALWAYS = new RowCondition(Presence.ANY, RowTags.NONE, List.of());
+
+  private static final byte[] NULL_FIELDS = {};
+  private static final int COMPARISON_OVERHEAD_BYTES = 48;
 
   /** Whether the row must exist. The ordinal is sent on the wire. */
   public enum Presence {
@@ -28,7 +29,16 @@ public record RowCondition(Presence presence, long tag, BitSet columns, byte[] e
 
   /** Returns whether the outcome depends on the row, and so tells the writer about it. */
   public boolean isRestrictive() {
-    return presence != Presence.ANY || tag != RowTags.NONE || !columns.isEmpty();
+    return presence != Presence.ANY || tag != RowTags.NONE || !comparisons.isEmpty();
+  }
+
+  /** Returns the memory that the comparisons take. */
+  public int estimateBytes() {
+    int byteCount = 0;
+    for (FieldComparison comparison : comparisons) {
+      byteCount += COMPARISON_OVERHEAD_BYTES + comparison.operands().length;
+    }
+    return byteCount;
   }
 
   /**
@@ -43,6 +53,11 @@ public record RowCondition(Presence presence, long tag, BitSet columns, byte[] e
         && (value == null || RowTags.computeTag(version, value, 0, value.length) != tag)) {
       return false;
     }
-    return ValueFields.hasEqualFields(value == null ? NULL_FIELDS : value, expectedValue, columns);
+    for (FieldComparison comparison : comparisons) {
+      if (!comparison.isSatisfiedBy(value == null ? NULL_FIELDS : value)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

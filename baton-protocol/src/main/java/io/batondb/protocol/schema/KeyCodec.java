@@ -70,12 +70,44 @@ final class KeyCodec {
     parseColumns(data, start, end, values, columns.length);
   }
 
+  /** The point before the keys that start with {@code sortValues}, or after them. */
+  record Bound(List<Object> sortValues, boolean isAfter) {}
+
   /**
-   * Returns the values of {@code bound}, which is a key that may lack its last sort key columns.
+   * Decodes a key that may lack its last sort key columns, or the {@link RowKeys#findSuccessor
+   * successor} of one. If {@code bound} is both, the two meanings select the same rows.
    */
-  List<Object> decodeBound(byte[] bound, int tableColumnCount) {
+  Bound decodeBound(byte[] bound, int tableColumnCount) {
+    try {
+      return decodeBound(bound, tableColumnCount, /* isAfter= */ false);
+    } catch (BatonException malformed) {
+      // A successor lacks the bytes FF that the key has ended with.
+      int last = bound.length - 1;
+      for (int padding = 0; bound[last] != 0 && padding < UuidFields.WIDTH; padding++) {
+        byte[] prefix = Arrays.copyOf(bound, bound.length + padding);
+        prefix[last]--;
+        Arrays.fill(prefix, bound.length, prefix.length, (byte) 0xff);
+        try {
+          return decodeBound(prefix, tableColumnCount, /* isAfter= */ true);
+        } catch (BatonException stillMalformed) {
+          malformed.addSuppressed(stillMalformed);
+        }
+      }
+      throw malformed;
+    }
+  }
+
+  private Bound decodeBound(byte[] prefix, int tableColumnCount, boolean isAfter) {
+    List<Object> values = decodePrefix(prefix, tableColumnCount);
+    return new Bound(values.subList(partitionColumnCount, values.size()), isAfter);
+  }
+
+  /**
+   * Returns the values of {@code prefix}, which is a key that may lack its last sort key columns.
+   */
+  List<Object> decodePrefix(byte[] prefix, int tableColumnCount) {
     @Nullable Object[] values = new Object[tableColumnCount];
-    parseColumns(bound, 0, bound.length, values, partitionColumnCount);
+    parseColumns(prefix, 0, prefix.length, values, partitionColumnCount);
     return Arrays.stream(indexes)
         .<@Nullable Object>mapToObj(index -> values[index])
         .filter(Objects::nonNull)

@@ -75,9 +75,7 @@ public final class RangeKeys {
           ErrorCode.TOO_LARGE,
           "the range encodes to %d bytes, above the limit of %d".formatted(keyLength, MAX_BYTES));
     }
-    if (range.lowerKey() != null
-        && range.upperKey() != null
-        && Arrays.compareUnsigned(range.lowerKey(), range.upperKey()) >= 0) {
+    if (range.isEmpty()) {
       throw BatonException.invalid(
           "the range to delete is empty: from, which is inclusive, must be below to, which is exclusive");
     }

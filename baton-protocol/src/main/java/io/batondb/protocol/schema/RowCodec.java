@@ -59,6 +59,11 @@ public final class RowCodec {
     return schema;
   }
 
+  /** Returns the number of a row's parts: one for its key, and one for each other column. */
+  public int getRowWidth() {
+    return 1 + layout.valueIndexes.length;
+  }
+
   /** Returns the index of column {@code name} in the schema, or throws if there is none. */
   public int getColumnIndex(String name) {
     return layout.getIndex(name);
@@ -138,20 +143,35 @@ public final class RowCodec {
    */
   public RowRange createRange(
       Object partitionKey, List<?> fromInclusive, List<?> toExclusive, boolean reverse) {
-    return new RowRange(
-        encodePrefix(partitionKey, List.of()),
-        fromInclusive.isEmpty() ? null : encodePrefix(partitionKey, fromInclusive),
-        toExclusive.isEmpty() ? null : encodePrefix(partitionKey, toExclusive),
-        reverse);
+    return createRange(partitionKey, fromInclusive, false, toExclusive, false).withReverse(reverse);
   }
 
-  private byte[] encodePrefix(Object partitionKey, List<?> sortValues) {
+  /**
+   * Like {@link #createRange(Object, List, List, boolean)}, but the rows that start with a bound's
+   * values can be excluded from the start, or included at the end.
+   */
+  public RowRange createRange(
+      Object partitionKey, List<?> from, boolean excludesFrom, List<?> to, boolean includesTo) {
+    @Nullable Object[] values = toArray(toPartitionColumns(partitionKey));
+    byte[] prefix = keyCodec.encode(values, layout.partitionColumnCount);
+    byte[] lowerKey = from.isEmpty() ? null : encodeBound(values, from, excludesFrom);
+    byte[] upperKey = to.isEmpty() ? null : encodeBound(values, to, includesTo);
+    return lowerKey == null && !from.isEmpty()
+        ? new RowRange(prefix, prefix, prefix, false)
+        : new RowRange(prefix, lowerKey, upperKey, false);
+  }
+
+  /**
+   * Returns the bound before the keys that start with {@code sortValues}, or after them. It is null
+   * if no key can follow them. {@code values} has the partition key, and is overwritten.
+   */
+  private byte @Nullable [] encodeBound(
+      @Nullable Object[] values, List<?> sortValues, boolean isAfter) {
     int first = layout.partitionColumnCount;
     if (first + sortValues.size() > layout.keyIndexes.length) {
       throw BatonException.invalid(
           "the bound has %d values, but sortKey=%s", sortValues.size(), schema.sortKey());
     }
-    @Nullable Object[] values = toArray(toPartitionColumns(partitionKey));
     for (int position = first; position < first + sortValues.size(); position++) {
       int index = layout.keyIndexes[position];
       Object value = sortValues.get(position - first);
@@ -164,25 +184,28 @@ public final class RowCodec {
       }
       values[index] = value;
     }
-    return keyCodec.encode(values, first + sortValues.size());
+    byte[] bound = keyCodec.encode(values, first + sortValues.size());
+    return isAfter ? RowKeys.findSuccessor(bound) : bound;
   }
 
   /** Validates and decodes the {@code key} of a {@linkplain RangeKeys range delete}. */
   public DeletedRange decodeDeletedRange(byte[] key) {
     RowRange range = RangeKeys.decodeRange(key);
+    KeyCodec.Bound from = decodeBound(range.lowerKey());
+    KeyCodec.Bound to = decodeBound(range.upperKey());
     return new DeletedRange(
         toPartitionKey(
-            keyCodec.decodeBound(Objects.requireNonNull(range.prefix()), layout.columns.length)),
-        decodeSortValues(range.lowerKey()),
-        decodeSortValues(range.upperKey()));
+            keyCodec.decodePrefix(Objects.requireNonNull(range.prefix()), layout.columns.length)),
+        from.sortValues(),
+        from.isAfter(),
+        to.sortValues(),
+        to.isAfter());
   }
 
-  private List<Object> decodeSortValues(byte @Nullable [] bound) {
+  private KeyCodec.Bound decodeBound(byte @Nullable [] bound) {
     return bound == null
-        ? List.of()
-        : keyCodec.decodeBound(bound, layout.columns.length).stream()
-            .skip(layout.partitionColumnCount)
-            .toList();
+        ? new KeyCodec.Bound(List.of(), false)
+        : keyCodec.decodeBound(bound, layout.columns.length);
   }
 
   /** Returns {@link #decodeValues} as a new map with every column, in schema order. */
@@ -252,14 +275,19 @@ public final class RowCodec {
 
   /** Returns whether {@code name} is a key column, or throws if there is no such column. */
   public boolean isKeyColumn(String name) {
-    return Arrays.binarySearch(layout.valueIndexes, layout.getIndex(name)) < 0;
+    return findValuePosition(name) < 0;
+  }
+
+  /** Returns the {@link ValueFields position} of column {@code name}; negative for a key column. */
+  public int findValuePosition(String name) {
+    return Arrays.binarySearch(layout.valueIndexes, layout.getIndex(name));
   }
 
   /** Returns the {@link ValueFields positions} of the non-key columns among {@code names}. */
   public BitSet findValuePositions(Collection<String> names) {
     var positions = new BitSet();
     for (String name : names) {
-      int position = Arrays.binarySearch(layout.valueIndexes, layout.getIndex(name));
+      int position = findValuePosition(name);
       if (position >= 0) {
         positions.set(position);
       }
@@ -267,13 +295,20 @@ public final class RowCodec {
     return positions;
   }
 
-  /**
-   * Checks that {@code value} can be decoded, and that it and {@code positions} have no columns
-   * beyond this schema.
-   */
-  public void validateFields(byte[] value, BitSet positions) {
-    if (valueCodec.parse(value, 0, value.length, null)
-        || positions.length() > layout.valueIndexes.length) {
+  /** Encodes the values, possibly null, with which the column at {@code position} is compared. */
+  public byte[] encodeOperands(int position, List<?> operands) {
+    return valueCodec.encodeOperands(position, operands);
+  }
+
+  /** Checks a result of {@link #encodeOperands} that came from the network. */
+  public void validateOperands(int position, byte[] operands) {
+    validateFieldCount(Integer.toUnsignedLong(position) + 1);
+    ValueFields.validateOperands(operands);
+  }
+
+  /** Checks that the schema has {@code fieldCount} non-key columns, or more. */
+  public void validateFieldCount(long fieldCount) {
+    if (fieldCount > layout.valueIndexes.length) {
       throw BatonException.invalid(
           "malformed update: it refers to more than the schema's %d columns",
           layout.columns.length);

@@ -1,5 +1,8 @@
 package io.batondb.protocol.schema;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Operations on encoded row keys that need no schema.
  *
@@ -18,6 +21,21 @@ public final class RowKeys {
    */
   public static int getPrefixLength(byte[] data, int offset) {
     return LENGTH_BYTES + (((data[offset] & 0x7f) << 8) | (data[offset + 1] & 0xff));
+  }
+
+  /**
+   * Returns the shortest bound above all keys that start with {@code prefix}, and below the other
+   * higher keys. It is null if the partition key has no higher key.
+   */
+  static byte @Nullable [] findSuccessor(byte[] prefix) {
+    for (int last = prefix.length - 1; last >= getPrefixLength(prefix, 0); last--) {
+      if (prefix[last] != (byte) 0xff) {
+        byte[] successor = Arrays.copyOf(prefix, last + 1);
+        successor[last]++;
+        return successor;
+      }
+    }
+    return null;
   }
 
   /**

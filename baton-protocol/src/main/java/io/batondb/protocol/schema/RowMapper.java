@@ -3,6 +3,7 @@ package io.batondb.protocol.schema;
 import io.batondb.protocol.BatonException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,9 @@ public final class RowMapper {
     for (int index = 0; index < sourceValues.length; index++) {
       targetValues[targetIndexes[index]] = sourceValues[index];
     }
-    out.add(reader.copyKey(), targetCodec.encodeValue(targetValues), version);
+    byte[] value = targetCodec.encodeValue(targetValues);
+    boolean isImplicit = ValueFields.isImplicit(Objects.requireNonNull(reader.copyValue()));
+    out.add(reader.copyKey(), isImplicit ? ValueFields.markImplicit(value) : value, version);
   }
 
   private static List<Column> getValueColumns(RowCodec codec) {

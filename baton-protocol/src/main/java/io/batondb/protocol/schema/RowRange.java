@@ -44,6 +44,30 @@ public record RowRange(
         && (upperKey == null || Arrays.compareUnsigned(key, upperKey) < 0);
   }
 
+  public RowRange withReverse(boolean isReverse) {
+    return isReverse == reverse ? this : new RowRange(prefix, lowerKey, upperKey, isReverse);
+  }
+
+  /** Returns whether the bounds of this range, which has a prefix, leave no key between them. */
+  public boolean isEmpty() {
+    return lowerKey != null && upperKey != null && Arrays.compareUnsigned(lowerKey, upperKey) >= 0;
+  }
+
+  /** Returns the part of this range that is in {@code other}, which has the same prefix. */
+  public RowRange intersect(RowRange other) {
+    boolean keepsLower =
+        other.lowerKey == null
+            || (lowerKey != null && Arrays.compareUnsigned(lowerKey, other.lowerKey) > 0);
+    boolean keepsUpper =
+        other.upperKey == null
+            || (upperKey != null && Arrays.compareUnsigned(upperKey, other.upperKey) < 0);
+    return new RowRange(
+        prefix,
+        keepsLower ? lowerKey : other.lowerKey,
+        keepsUpper ? upperKey : other.upperKey,
+        reverse);
+  }
+
   /** Returns the part of this range that follows {@code lastKey}. */
   public RowRange resumeAfter(byte[] lastKey) {
     return reverse

@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,22 @@ final class ValueCodec {
         fieldCount = position + 1;
       }
     }
+    return frameFields(fields, fieldCount);
+  }
+
+  /** Encodes {@code operands} as values of the column at {@code position}, with every null. */
+  byte[] encodeOperands(int position, List<?> operands) {
+    byte[][] fields = new byte[operands.size()][];
+    for (int index = 0; index < fields.length; index++) {
+      Object operand = operands.get(index);
+      if (operand != null) {
+        fields[index] = FieldCodec.encode(columns[position], operand, false);
+      }
+    }
+    return frameFields(fields, fields.length);
+  }
+
+  private static byte[] frameFields(byte[][] fields, int fieldCount) {
     long length = 0;
     for (int position = 0; position < fieldCount; position++) {
       byte[] field = fields[position];

@@ -29,7 +29,8 @@ public final class BatchFormat {
   private static final int UPDATES = 1 << 12;
   private static final int DECISIONS = 1 << 13;
   private static final int HASH_PATH = 1 << 14;
-  private static final int KNOWN_FLAGS = (HASH_PATH << 1) - 1;
+  private static final int ROW_WIDTH = 1 << 15;
+  private static final int KNOWN_FLAGS = (ROW_WIDTH << 1) - 1;
 
   private BatchFormat() {}
 
@@ -50,7 +51,8 @@ public final class BatchFormat {
             | (attributes.sourceTimeMicros() == 0 ? 0 : SOURCE_TIME)
             | (attributes.updates().isEmpty() ? 0 : UPDATES)
             | (attributes.decisions() == null ? 0 : DECISIONS)
-            | (attributes.hashPath().isEmpty() ? 0 : HASH_PATH);
+            | (attributes.hashPath().isEmpty() ? 0 : HASH_PATH)
+            | (attributes.rowWidth() == 0 ? 0 : ROW_WIDTH);
     Varints.writeInt(flags, buffer);
     Varints.writeSigned(batch.producer().high() - baseMillis, buffer);
     buffer.writeLong(batch.producer().low());
@@ -74,6 +76,9 @@ public final class BatchFormat {
     if ((flags & HASH_PATH) != 0) {
       buffer.writeByte(attributes.hashPath().size());
       attributes.hashPath().forEach(buffer::writeLong);
+    }
+    if ((flags & ROW_WIDTH) != 0) {
+      Varints.writeInt(attributes.rowWidth(), buffer);
     }
     Varints.writeInt(rows.length(), buffer);
     buffer.writeBytes(rows.data(), rows.offset(), rows.length());
@@ -108,7 +113,8 @@ public final class BatchFormat {
                 readLongIf(flags & SOURCE_TIME, buffer),
                 (flags & UPDATES) == 0 ? List.of() : UpdateFormat.readUpdates(buffer),
                 (flags & DECISIONS) == 0 ? null : UpdateFormat.readDecisions(buffer),
-                (flags & HASH_PATH) == 0 ? List.of() : readHashPath(buffer));
+                (flags & HASH_PATH) == 0 ? List.of() : readHashPath(buffer),
+                (flags & ROW_WIDTH) == 0 ? 0 : Varints.readInt(buffer));
     RowBlock rows = readRows(buffer, rowCount, Varints.readInt(buffer), shareArray);
     return new Batch(producer, previous, sequence, confirmed, tableId, attributes, rows, version);
   }

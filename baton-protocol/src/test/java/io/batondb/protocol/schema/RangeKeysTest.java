@@ -74,7 +74,12 @@ final class RangeKeysTest {
       DeletedRange range = CODEC.decodeDeletedRange(key);
       assertThat(
               RangeKeys.encodeRange(
-                  CODEC.createRange(range.partitionKey(), range.from(), range.to(), false)))
+                  CODEC.createRange(
+                      range.partitionKey(),
+                      range.from(),
+                      range.excludesFrom(),
+                      range.to(),
+                      range.includesTo())))
           .isEqualTo(RangeKeys.stampKey(key, 0));
     }
   }

@@ -22,8 +22,7 @@ public record ChangeJson(Change change) implements JacksonSerializable {
         });
     RowWriter.writeJsonObject(generator.writeName("row"), change.row());
     if (change.range() != null) {
-      generator.writePOJOProperty("from", RangeJson.formatBound(change.range().from()));
-      generator.writePOJOProperty("to", RangeJson.formatBound(change.range().to()));
+      RangeJson.formatBounds(change.range()).forEach(generator::writePOJOProperty);
     }
     generator.writeNumberProperty("partition", change.partition());
     generator.writeNumberProperty("position", change.position());

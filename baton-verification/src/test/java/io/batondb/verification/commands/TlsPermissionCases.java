@@ -166,8 +166,7 @@ abstract class TlsPermissionCases {
   void conditionNeedsThePermissionToRead() throws Exception {
     Path tlsDirectory = deployment.issueCertificate(Permission.WRITE);
     Batch plain = createWrite(ProducerId.Kind.CLIENT, 999).batch();
-    var ifAbsent =
-        new RowCondition(RowCondition.Presence.ABSENT, RowTags.NONE, new BitSet(), new byte[0]);
+    var ifAbsent = new RowCondition(RowCondition.Presence.ABSENT, RowTags.NONE, List.of());
     for (RowCondition condition : List.of(ifAbsent, RowCondition.ALWAYS)) {
       Batch batch =
           plain.withRows(

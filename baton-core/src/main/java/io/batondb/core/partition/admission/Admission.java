@@ -171,6 +171,7 @@ final class Admission {
       return null;
     }
     policy.validateNextBatch(request, tail);
+    RowWidths.requireAllColumns(batch, context.getView(), log.getState());
     RangeDeleteRules.requireAdmissible(
         batch, context.getView().getCatalog().featureLevel(), log, tail);
     // `recover` takes a group with a damaged leader for leaderless, and deletes its replicas.
@@ -192,7 +193,7 @@ final class Admission {
     Batch appended =
         RangeDeleteRules.stampKeys(
             createRows(request, decision, version, tail).withVersion(version));
-    tail.appendBatch(appended);
+    tail.appendBatch(RowWidths.stampWidth(appended, context.getView(), log.getState()));
     if (batch.producer().kind().isBulk()) {
       bulkThrottle.recordBulkWrite(batch.producer().kind(), batch.rows().length());
     } else {

@@ -7,20 +7,16 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.FieldComparison;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.RestoreRowsRequest;
-import io.batondb.protocol.message.RowCondition;
 import io.batondb.protocol.message.RowUpdate;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
-import java.nio.ByteBuffer;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Checks everything about a write that does not depend on the partition's log, so that bad input
@@ -99,25 +95,14 @@ public final class BatchValidator {
     if (updates.isEmpty()) {
       return;
     }
-    if (updates.size() != batch.rows().rowCount() || updates.size() > RowUpdate.MAX_BATCH_SIZE) {
-      throw BatonException.invalid(
-          "updateCount=%d must equal rowCount=%d, and be at most %d",
-          updates.size(), batch.rows().rowCount(), RowUpdate.MAX_BATCH_SIZE);
-    }
+    RowUpdate.validateBatch(updates, batch.rows());
     RowCodec codec = view.getCodec(batch.tableId());
-    Set<ByteBuffer> keys = updates.size() == 1 ? null : new HashSet<>();
-    RowBlock.Reader row = batch.rows().createReader();
     for (RowUpdate update : updates) {
-      row.advance();
-      BitSet writtenColumns = update.writtenColumns();
-      if ((writtenColumns != null && row.isDelete())
-          || (keys != null && !keys.add(ByteBuffer.wrap(row.copyKey())))) {
-        throw BatonException.invalid(
-            "the updates of a batch need distinct keys, and a partial one cannot be a delete");
+      for (FieldComparison comparison : update.condition().comparisons()) {
+        codec.validateOperands(comparison.position(), comparison.operands());
       }
-      codec.validateFields(update.condition().expectedValue(), update.condition().columns());
-      if (writtenColumns != null) {
-        codec.validateFields(RowCondition.ALWAYS.expectedValue(), writtenColumns);
+      if (update.writtenColumns() != null) {
+        codec.validateFieldCount(update.writtenColumns().length());
       }
     }
   }

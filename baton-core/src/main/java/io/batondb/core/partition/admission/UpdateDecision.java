@@ -1,6 +1,8 @@
 package io.batondb.core.partition.admission;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Decisions;
 import io.batondb.protocol.message.Failure;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class UpdateDecision {
   private static final byte[] NULL_FIELDS = {};
+  private static final int MAX_ATOMIC_RESULT_BYTES =
+      RowUpdate.MAX_BATCH_SIZE * Limits.MAX_ROW_BYTES;
 
   private final Batch batch;
   private final List<CurrentRow> currentRows;
@@ -47,24 +51,74 @@ final class UpdateDecision {
    * @param eventTimes null unless the table has a version column
    */
   Batch decideRows(long version, @Nullable EventTimeVersions eventTimes) {
+    if (isAtomic()) {
+      return decideAtomically(version, eventTimes);
+    }
     var rows = new RowBlock.Builder();
     int failedRows = 0;
     int refusedRows = 0;
     for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); ) {
       int index = outcomes.size();
-      try {
-        outcomes.add(decideRow(index, row, version, eventTimes, rows));
-        failedRows |= outcomes.getLast().isApplied() ? 0 : 1 << index;
-      } catch (BatonException exception) {
-        if (exception.getCode().isRetryable()) {
-          throw exception;
-        }
-        outcomes.add(UpdateOutcome.forRefusal(Failure.fromException(exception)));
-        refusedRows |= 1 << index;
+      UpdateOutcome outcome = decideOrRefuse(index, row, version, eventTimes, rows);
+      outcomes.add(outcome);
+      failedRows |= outcome.tag() == RowTags.CONDITION_FAILED ? 1 << index : 0;
+      refusedRows |= outcome.tag() == RowTags.REFUSED ? 1 << index : 0;
+    }
+    return createBatch(rows.build(), failedRows, refusedRows);
+  }
+
+  private boolean isAtomic() {
+    return RowUpdate.isAtomic(batch.attributes().updates());
+  }
+
+  /** The first row that is not applied decides the one outcome. */
+  private Batch decideAtomically(long version, @Nullable EventTimeVersions eventTimes) {
+    var rows = new RowBlock.Builder();
+    int index = 0;
+    for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); index++) {
+      UpdateOutcome outcome = decideOrRefuse(index, row, version, eventTimes, rows);
+      if (outcome.tag() == RowTags.CONDITION_FAILED) {
+        outcomes.add(describeAtomicFailure());
+        return createBatch(RowBlock.EMPTY, /* failedRows= */ 1, /* refusedRows= */ 0);
+      }
+      if (rows.getByteCount() > MAX_ATOMIC_RESULT_BYTES) {
+        outcome =
+            UpdateOutcome.forRefusal(
+                new Failure(
+                    ErrorCode.TOO_LARGE,
+                    "the merged rows of the atomic write exceed the limit of %d bytes"
+                        .formatted(MAX_ATOMIC_RESULT_BYTES)));
+      }
+      if (!outcome.isApplied()) {
+        outcomes.add(outcome);
+        return createBatch(RowBlock.EMPTY, /* failedRows= */ 0, /* refusedRows= */ 1);
       }
     }
-    var decisions = new Decisions(batch.attributes().hasCondition(), failedRows, refusedRows);
-    return batch.withRows(batch.attributes().withDecisions(decisions), rows.build());
+    RowBlock result = rows.build();
+    outcomes.add(UpdateOutcome.forWrittenRow(RowTags.computeTag(result, version)));
+    return createBatch(result, 0, 0);
+  }
+
+  private Batch createBatch(RowBlock rows, int failedRows, int refusedRows) {
+    var decisions =
+        new Decisions(batch.attributes().hasCondition(), failedRows, refusedRows, isAtomic());
+    return batch.withRows(batch.attributes().withDecisions(decisions), rows);
+  }
+
+  private UpdateOutcome decideOrRefuse(
+      int index,
+      RowBlock.Reader row,
+      long batchVersion,
+      @Nullable EventTimeVersions eventTimes,
+      RowBlock.Builder rows) {
+    try {
+      return decideRow(index, row, batchVersion, eventTimes, rows);
+    } catch (BatonException exception) {
+      if (exception.getCode().isRetryable()) {
+        throw exception;
+      }
+      return UpdateOutcome.forRefusal(Failure.fromException(exception));
+    }
   }
 
   /**
@@ -85,11 +139,7 @@ final class UpdateDecision {
     }
     byte[] value = row.copyValue();
     if (value != null && update.writtenColumns() != null) {
-      value =
-          ValueFields.mergeFields(
-              Objects.requireNonNullElse(current.value(), NULL_FIELDS),
-              value,
-              update.writtenColumns());
+      value = ValueFields.mergeFields(current.value(), value, update.writtenColumns());
     }
     long version =
         value == null || eventTimes == null
@@ -121,6 +171,9 @@ final class UpdateDecision {
 
   /** Returns the outcome that each row has if its condition has failed. */
   List<UpdateOutcome> describeFailures() {
+    if (isAtomic()) {
+      return List.of(describeAtomicFailure());
+    }
     var failures = new ArrayList<UpdateOutcome>(currentRows.size());
     for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); ) {
       byte[] key = row.copyKey();
@@ -132,6 +185,23 @@ final class UpdateDecision {
               hideIfExpired(key, currentRows.get(index))));
     }
     return failures;
+  }
+
+  private UpdateOutcome describeAtomicFailure() {
+    var rows = new RowBlock.Builder();
+    int index = 0;
+    for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); index++) {
+      byte[] key = row.copyKey();
+      CurrentRow current = hideIfExpired(key, currentRows.get(index));
+      byte[] value = current.value();
+      if (value != null && batch.attributes().updates().get(index).condition().isRestrictive()) {
+        if (rows.getByteCount() + key.length + value.length > UpdateOutcome.MAX_ATOMIC_BYTES) {
+          return new UpdateOutcome(RowTags.CONDITION_FAILED, null, null);
+        }
+        rows.add(key, value, current.version());
+      }
+    }
+    return new UpdateOutcome(RowTags.CONDITION_FAILED, rows.build(), null);
   }
 
   private static UpdateOutcome describeFailure(RowUpdate update, byte[] key, CurrentRow current) {

@@ -125,6 +125,12 @@ public final class PartitionState {
     return tables.keySet();
   }
 
+  /** Returns the highest width that a batch of {@code tableId} has announced, or 0. */
+  public int getRowWidth(int tableId) {
+    TableState table = tables.get(tableId);
+    return table == null ? 0 : table.getRowWidth();
+  }
+
   public Map<Integer, TableState> getTables() {
     return Collections.unmodifiableMap(tables);
   }
@@ -369,6 +375,7 @@ public final class PartitionState {
     output.writeLong(restartTimeMillis);
     tables.values().forEach(table -> output.writeLong(table.getReclaimPosition()));
     tables.values().forEach(table -> table.getVersionIndex().writeTo(output));
+    tables.values().forEach(table -> output.writeShort(table.getRowWidth()));
     parts.addFirst(ByteBufUtil.getBytes(output));
     return new EncodedState(parts);
   }
@@ -437,6 +444,7 @@ public final class PartitionState {
     restartTimeMillis = input.readLong();
     readReclaimPositions(input);
     tables.values().forEach(table -> table.getVersionIndex().readFrom(input));
+    tables.values().forEach(table -> table.raiseRowWidth(input.readShort()));
   }
 
   /** Each release up to 39e52b9 appended fields, and did not record which. This never changes. */

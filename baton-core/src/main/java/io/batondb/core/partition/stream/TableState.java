@@ -12,6 +12,7 @@ public final class TableState {
   private TableHorizon horizon = TableHorizon.NONE;
   private long horizonPosition;
   private long reclaimPosition;
+  private int rowWidth;
 
   TableState(long firstPosition) {
     this.firstPosition = firstPosition;
@@ -51,6 +52,14 @@ public final class TableState {
         versionIndex.getMaxPositionBelow(horizon.reclaimVersion()));
   }
 
+  int getRowWidth() {
+    return rowWidth;
+  }
+
+  void raiseRowWidth(int width) {
+    rowWidth = Math.max(rowWidth, width);
+  }
+
   VersionIndex getVersionIndex() {
     return versionIndex;
   }
@@ -65,6 +74,7 @@ public final class TableState {
    * @throws IllegalStateException if one is below the horizon
    */
   long applyBatch(Batch batch, long position) {
+    raiseRowWidth(batch.attributes().rowWidth());
     long minVersion = Long.MAX_VALUE;
     long maxVersion = 0;
     for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); ) {
