@@ -10,6 +10,9 @@ public interface Execution {
   /** Returns READ for a select, WRITE for a write, and both for a write with a condition. */
   Set<Permission> getPermissions();
 
+  /** Returns the memory that its keys and rows take until it ends. */
+  long estimateBytes();
+
   /**
    * Starts the statement, under the thread rules of {@code core}. The future fails with a {@code
    * BatonException} or a {@code CqlException}. Any code but OUTCOME_UNKNOWN means that no row has

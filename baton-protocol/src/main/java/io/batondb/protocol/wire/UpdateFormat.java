@@ -75,7 +75,7 @@ final class UpdateFormat {
       Varints.writeInt(condition.comparisons().size(), buffer);
       for (FieldComparison comparison : condition.comparisons()) {
         Varints.writeInt(comparison.position(), buffer);
-WireFields.writeEnum(comparison.operator(), buffer);
+        WireFields.writeEnum(comparison.operator(), buffer);
         WireFields.writeBytes(comparison.operands(), buffer);
       }
     }
