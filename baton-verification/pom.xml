@@ -9,8 +9,8 @@
   <artifactId>baton-verification</artifactId>
   <description>The simulator, the history checker and tests on real processes.</description>
   <properties>
-    <!-- These tests need chromium and chromedriver, or minio, on PATH. Run them with -DexcludedGroups=none. -->
-    <excludedGroups>browser,s3</excludedGroups>
+    <!-- These tests need chromium and chromedriver or minio on PATH, or BATON_DRIVERS. Run them with -DexcludedGroups=none. -->
+    <excludedGroups>browser,drivers,s3</excludedGroups>
     <!-- DeploymentParallelism runs the tests in parallel, in one JVM. -->
     <forkCount>1</forkCount>
   </properties>

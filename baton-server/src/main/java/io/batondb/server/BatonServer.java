@@ -35,7 +35,7 @@ public final class BatonServer implements AutoCloseable {
   private final Consumer<Throwable> onFatal;
   private final DataDirectory directory;
   private final StartSpace startSpace;
-  private @Nullable ServerInstance instance;
+  private volatile @Nullable ServerInstance instance;
 
   /**
    * Opens the data directory and listens. Waits while the disk is full, but not for the role store.
@@ -154,6 +154,17 @@ public final class BatonServer implements AutoCloseable {
     } finally {
       AsyncLogStream.haltProcess(
           error instanceof RemovedServerException ? REMOVED_EXIT_STATUS : FATAL_EXIT_STATUS);
+    }
+  }
+
+  /**
+   * Moves Cassandra's drivers to other servers, waiting for a limited time. Precedes {@link
+   * #close}.
+   */
+  public void drainDrivers() {
+    ServerInstance current = instance;
+    if (current != null) {
+      current.drainDrivers();
     }
   }
 

@@ -10,6 +10,9 @@ import io.batondb.core.node.GatewaySettings;
 import io.batondb.core.node.Node;
 import io.batondb.core.node.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
+import io.batondb.cql.server.CqlLimits;
+import io.batondb.cql.server.CqlServer;
+import io.batondb.cql.server.NoticeReceiver;
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
@@ -60,6 +63,7 @@ final class ServerInstance implements Disk {
   private final Gateway gateway;
   private final Node node;
   private final HttpApi http;
+  private final @Nullable CqlServer cql;
   private final DataDirectory directory;
   private final Consumer<String> requestRestart;
   private final AtomicBoolean restartRequested = new AtomicBoolean();
@@ -93,8 +97,9 @@ final class ServerInstance implements Disk {
             GatewaySettings.forHeap(Runtime.getRuntime().maxMemory()),
             gatewayRuntime.getScheduler(),
             gatewayRuntime.getTransport());
-    runtime.setGateway(gatewayRuntime, gateway);
     try {
+      cql = startCql(security);
+      runtime.setGateway(gatewayRuntime, cql == null ? gateway : new NoticeReceiver(cql, gateway));
       node = createNode(onFatal);
       runtime.listen(config.address(), node);
       http = startHttp();
@@ -159,6 +164,9 @@ final class ServerInstance implements Disk {
     created.addViewListener(view -> prepareSwitchovers(view, log));
     created.addViewListener(
         view -> gatewayRuntime.getScheduler().execute(() -> gateway.setServerView(view)));
+    if (cql != null) {
+      created.addViewListener(cql::setServerView);
+    }
     scheduler.execute(() ->
         created.followClientPercent(percent ->
             gatewayRuntime.getScheduler().execute(() -> gateway.setClientPercent(percent))));
@@ -195,6 +203,28 @@ final class ServerInstance implements Disk {
     }
   }
 
+  private @Nullable CqlServer startCql(TransportSecurity security) {
+    if (config.cqlAddress() == null) {
+      return null;
+    }
+    var started =
+        new CqlServer(
+            config.name(),
+            config.cqlAddress(),
+            config.addressMap(),
+            security,
+            CqlLimits.forHeap(Runtime.getRuntime().maxMemory()));
+    closeActions.addFirst(started::close);
+    return started;
+  }
+
+  /** See {@link CqlServer#drainConnections}. */
+  void drainDrivers() {
+    if (cql != null) {
+      cql.drainConnections();
+    }
+  }
+
   private HttpApi startHttp() {
     var started =
         HttpApi.start(
@@ -205,6 +235,7 @@ final class ServerInstance implements Disk {
                 node::getWriteHealth,
                 node::isReady,
                 node::collectMetrics,
+                cql == null ? null : cql::collectMetrics,
                 () ->
                     List.of(
                         new ResourceUsage(

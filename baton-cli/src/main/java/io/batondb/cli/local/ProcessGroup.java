@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 record ProcessGroup(List<LocalProcess> processes) {
   static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(1);
 
   ProcessGroup select(Predicate<LocalProcess> predicate) {

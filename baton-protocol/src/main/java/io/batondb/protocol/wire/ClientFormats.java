@@ -15,6 +15,7 @@ import io.batondb.protocol.message.ChangeRequest;
 import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.CqlNotice;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.CutStateRequest;
@@ -167,6 +168,7 @@ final class ClientFormats {
         .addJson(69, AdminRequest.SetTtl.class)
         .addJson(390, AdminRequest.CreateKeyspace.class)
         .addJson(391, AdminRequest.DropKeyspace.class)
+        .addJson(392, CqlNotice.class)
         .addJson(44, AdminRequest.GetStatus.class)
         .addJson(250, AdminRequest.GetPerformance.class)
         .addJson(251, PairPerformance.class)

@@ -4,6 +4,7 @@ import io.batondb.client.ClientCore;
 import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.control.status.WriteHealth;
 import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.cql.server.CqlMetrics;
 import io.batondb.producer.Router;
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
@@ -46,12 +47,16 @@ public final class HttpApi implements AutoCloseable {
   private static final int HEAP_BYTES_PER_INPUT_BYTE = 8;
   private static final int CORES_PER_PARSER_THREAD = 4;
 
-  /** The server's health checks and metrics, which run on {@code owner}. */
+  /**
+   * The server's health checks and metrics, which run on {@code owner}. Those of its CQL port, if
+   * it has one, run on any thread.
+   */
   public record Health(
       Executor owner,
       Supplier<WriteHealth> getWriteHealth,
       BooleanSupplier isReady,
       Consumer<Consumer<Optional<NodeMetrics>>> collectMetrics,
+      @Nullable Supplier<CompletableFuture<CqlMetrics>> collectCqlMetrics,
       Supplier<List<ResourceUsage>> listTransportUsage) {}
 
   private final NettyRuntime runtime;

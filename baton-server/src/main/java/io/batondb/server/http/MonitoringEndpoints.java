@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.cql.server.CqlMetrics;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.server.metrics.MetricsRenderer;
@@ -31,6 +32,9 @@ record MonitoringEndpoints(
    */
   private static final long OWNER_TIMEOUT_SECONDS = 5;
 
+  /** A blocked CQL thread only leaves its metrics out. */
+  private static final long CQL_TIMEOUT_SECONDS = 2;
+
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; base-uri 'none'; "
           + "form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
@@ -57,16 +61,28 @@ record MonitoringEndpoints(
     List<ResourceUsage> resources = listResourceUsage.get();
     var metrics = new CompletableFuture<Optional<NodeMetrics>>();
     health.owner().execute(() -> health.collectMetrics().accept(metrics::complete));
+    CompletableFuture<Optional<CqlMetrics>> cqlMetrics =
+        health.collectCqlMetrics() == null
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : health
+                .collectCqlMetrics()
+                .get()
+                .thenApply(Optional::of)
+                .completeOnTimeout(Optional.empty(), CQL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     return metrics
         .orTimeout(OWNER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(failure -> {
           throw new BatonException(
               ErrorCode.UNAVAILABLE, "the owner thread has not returned its metrics: " + failure);
         })
-        .thenApplyAsync(
-            node ->
+        .thenCombineAsync(
+            cqlMetrics,
+            (node, cql) ->
                 MetricsRenderer.renderMetrics(
-                    node.orElse(null), security.getCertificateExpiry(), resources),
+                    node.orElse(null),
+                    cql.orElse(null),
+                    security.getCertificateExpiry(),
+                    resources),
             renderPool)
         .thenApply(body -> new Response(200, MetricsRenderer.CONTENT_TYPE, body, Map.of()))
         .whenCompleteAsync((_, _) -> {}, httpThread);

@@ -27,9 +27,19 @@ final class NodeOptions {
 
   @Mixin InsecureOption insecure = new InsecureOption();
 
-  /** Blocks until the process ends. SIGTERM and SIGINT run {@code stop} first. */
-  static int awaitShutdown(Runnable stop) throws InterruptedException {
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOrHalt(stop), "baton-shutdown"));
+  /**
+   * Blocks until the process ends. SIGTERM and SIGINT first run {@code drain}, which has its own
+   * timeout, and {@code stop}.
+   */
+  static int awaitShutdown(Runnable drain, Runnable stop) throws InterruptedException {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  drain.run();
+                  stopOrHalt(stop);
+                },
+                "baton-shutdown"));
     Thread.currentThread().join();
     return ExitCode.OK;
   }

@@ -20,6 +20,6 @@ public final class RoleStoreCommand implements Callable<Integer> {
         RoleStoreMember.start(
             ConfigFiles.read(options.configFile, RoleStoreConfig.class),
             options.insecure.isEnabled());
-    return NodeOptions.awaitShutdown(member::close);
+    return NodeOptions.awaitShutdown(() -> {}, member::close);
   }
 }

@@ -19,6 +19,6 @@ public final class ServerCommand implements Callable<Integer> {
     BatonServer server =
         BatonServer.start(
             ConfigFiles.read(options.configFile, ServerConfig.class), options.insecure.isEnabled());
-    return NodeOptions.awaitShutdown(server::close);
+    return NodeOptions.awaitShutdown(server::drainDrivers, server::close);
   }
 }

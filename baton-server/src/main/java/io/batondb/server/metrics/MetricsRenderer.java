@@ -2,6 +2,7 @@ package io.batondb.server.metrics;
 
 import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.cql.server.CqlMetrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -44,10 +45,12 @@ public final class MetricsRenderer {
    * Returns the body of a scrape.
    *
    * @param node null while the server waits for the role store
+   * @param cql null without a CQL port
    * @param certificateExpiry null without TLS
    */
   public static byte[] renderMetrics(
       @Nullable NodeMetrics node,
+      @Nullable CqlMetrics cql,
       @Nullable Instant certificateExpiry,
       List<ResourceUsage> resources) {
     var families = new MetricFamilies();
@@ -65,6 +68,19 @@ public final class MetricsRenderer {
     if (node != null) {
       new NodeCollector(node, families).collectMetrics();
       RowStoreCollector.collectMetrics(node.rows(), families);
+    }
+    if (cql != null) {
+      cql.resources()
+          .forEach(usage ->
+              families.addUsage(new ResourceUsage(usage.name(), usage.used(), usage.limit())));
+      cql.requestCounts()
+          .forEach((outcome, count) ->
+              families.addCounter(
+                  "cql_requests",
+                  "The answered requests of Cassandra's drivers.",
+                  count,
+                  "outcome",
+                  outcome));
     }
     List<MetricSnapshot> snapshots = families.buildSnapshots();
     JVM_REGISTRY.scrape().forEach(snapshots::add);

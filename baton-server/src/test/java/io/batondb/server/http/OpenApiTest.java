@@ -141,6 +141,7 @@ class OpenApiTest {
             () -> WriteHealth.STARTING,
             () -> true,
             onMetrics -> onMetrics.accept(Optional.empty()),
+            null,
             List::of);
     try (var api = HttpApi.start(config, TransportSecurity.create(null, false), health)) {
       api.connectToCluster(new ServerInfo(1, "east-1", "east", "a", address, "http://unused"));

@@ -22,7 +22,7 @@ final class NodeOptionsTest {
             }
             System.out.println("running");
           });
-      NodeOptions.awaitShutdown(new Semaphore(0)::acquireUninterruptibly);
+      NodeOptions.awaitShutdown(() -> {}, new Semaphore(0)::acquireUninterruptibly);
     }
   }
 

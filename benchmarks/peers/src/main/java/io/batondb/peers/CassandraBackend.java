@@ -15,11 +15,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
 
-/** Prepared statements at LOCAL_QUORUM, in one session with one connection per node of dc1. */
+/** Prepared statements at LOCAL_QUORUM, in one session with one connection per local node. */
 final class CassandraBackend implements Backend {
   private static final String COLUMNS =
       "parcel_id, scanned_at, facility, status, device, latitude, longitude, detail";
+
+  /** A {@code cqlAddress} of BatonDB, or null for Cassandra. */
+  private static final @Nullable String BATON_ADDRESS = System.getProperty("peers.cqlAddress");
 
   private final CqlSession session = openSession();
   private final PreparedStatement insert;
@@ -31,6 +35,12 @@ final class CassandraBackend implements Backend {
         CREATE KEYSPACE IF NOT EXISTS peers
         WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3, 'dc2': 3}\
         """);
+    createTable();
+    insert = session.prepare("INSERT INTO peers.scans (" + COLUMNS + ") VALUES (?,?,?,?,?,?,?,?)");
+    select = session.prepare("SELECT " + COLUMNS + " FROM peers.scans WHERE parcel_id = ?");
+  }
+
+  private void createTable() {
     session.execute(
         """
         CREATE TABLE IF NOT EXISTS peers.scans (
@@ -39,8 +49,6 @@ final class CassandraBackend implements Backend {
         WITH compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}
         AND speculative_retry = 'NONE'\
         """);
-    insert = session.prepare("INSERT INTO peers.scans (" + COLUMNS + ") VALUES (?,?,?,?,?,?,?,?)");
-    select = session.prepare("SELECT " + COLUMNS + " FROM peers.scans WHERE parcel_id = ?");
   }
 
   private static CqlSession openSession() {
@@ -55,15 +63,21 @@ final class CassandraBackend implements Backend {
       configuration.withString(
           DefaultDriverOption.SSL_ENGINE_FACTORY_CLASS, "DefaultSslEngineFactory");
     }
+    String[] address = (BATON_ADDRESS == null ? "127.0.1.1:26742" : BATON_ADDRESS).split(":");
     return CqlSession.builder()
-        .addContactPoint(new InetSocketAddress("127.0.1.1", 26742))
-        .withLocalDatacenter("dc1")
+        .addContactPoint(new InetSocketAddress(address[0], Integer.parseInt(address[1])))
+        .withLocalDatacenter(BATON_ADDRESS == null ? "dc1" : "datacenter1")
         .withConfigLoader(configuration.build())
         .build();
   }
 
   @Override
   public void truncateTable() throws InterruptedException {
+    if (BATON_ADDRESS != null) {
+      session.execute("DROP TABLE peers.scans");
+      createTable();
+      return;
+    }
     // The driver waits for a new table only in the local data center.
     Instant deadline = Instant.now().plusSeconds(60);
     while (true) {

@@ -7,7 +7,7 @@ import java.util.Locale;
 /** Runs one workload against one running peer and prints one line of figures. */
 public final class PeerBenchmark {
   private static final String USAGE =
-      "usage: PeerBenchmark cassandra|postgresql PID_DIRECTORY write|read|bulk CONCURRENCY WARMUP_SECONDS MEASURED_SECONDS";
+      "usage: PeerBenchmark batondb-cql|cassandra|postgresql PID_DIRECTORY write|read|bulk CONCURRENCY WARMUP_SECONDS MEASURED_SECONDS";
 
   private record Options(
       String system,
@@ -52,7 +52,7 @@ public final class PeerBenchmark {
   private static Workload createWorkload(Options options) throws SQLException {
     Backend backend =
         switch (options.system()) {
-          case "cassandra" -> new CassandraBackend();
+          case "cassandra", "batondb-cql" -> new CassandraBackend();
           case "postgresql", "postgresql-pipeline", "postgresql-pooler" ->
             new PostgresqlBackend(options.concurrency());
           default ->
@@ -82,10 +82,11 @@ public final class PeerBenchmark {
     long mismatchCount = workload.countMismatches();
     System.out.printf(
         Locale.ROOT,
-        "%s %s per_s=%.0f p50_ms=%.1f p99_ms=%.1f server_us=%.1f client_us=%.1f"
+        "%s %s/%d per_s=%.0f p50_ms=%.1f p99_ms=%.1f server_us=%.1f client_us=%.1f"
             + " errors=%d mismatches=%d%n",
         options.system(),
         options.workload(),
+        options.concurrency(),
         operationCount / result.seconds(),
         result.latencyMicros().getValueAtPercentile(50) / 1e3,
         result.latencyMicros().getValueAtPercentile(99) / 1e3,
