@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation.check;
 
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Envelope;
@@ -51,6 +52,17 @@ public final class AcknowledgementCheck {
     }
   }
 
+  /** A revived entry forks the stream, and the cut then covers rows of the side that is kept. */
+  private boolean isKeptDuplicate(LossReport report, String cluster, WriteResponse response) {
+    Receipt receipt = response.receipt();
+    Long lastKeptPosition = report.partitions().get(receipt.partition()).lastKeptPosition();
+    return response.duplicate()
+        && !report.cluster().equals(cluster)
+        && lastKeptPosition != null
+        && receipt.position() <= lastKeptPosition
+        && pair.getLogs().hasRevivedEntry(receipt.partition());
+  }
+
   private void checkResponse(SimulatedServer server, WriteResponse response) {
     Receipt receipt = response.receipt();
     String cluster = server.getInfo().cluster();
@@ -60,7 +72,9 @@ public final class AcknowledgementCheck {
               .formatted(server, response, ownersByEpoch));
     }
     if (cluster.equals(replacedCluster)
-        || pair.getLossReports().stream().anyMatch(report -> report.isLost(receipt))) {
+        || pair.getLossReports().stream()
+            .anyMatch(
+                report -> report.isLost(receipt) && !isKeptDuplicate(report, cluster, response))) {
       throw new AssertionError(
           "P7: server=%s sent %s after the failover".formatted(server, response));
     }

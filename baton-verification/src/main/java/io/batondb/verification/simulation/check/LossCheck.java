@@ -41,6 +41,7 @@ public final class LossCheck {
   private final CommittedRows rows;
   private final History history;
   private final LossCauses causes;
+  private final ConfirmedPositions confirmedPositions;
   private final LossExportCheck exportCheck;
 
   /** The time at which each epoch with a loss report began. */
@@ -71,7 +72,8 @@ public final class LossCheck {
     this.rows = rows;
     this.history = history;
     causes = new LossCauses(pair, epoch -> Objects.requireNonNull(lossTimes.get(epoch)));
-    exportCheck = new LossExportCheck(deployment, rows, history, causes);
+    confirmedPositions = new ConfirmedPositions(pair, deployment.getNetwork());
+    exportCheck = new LossExportCheck(deployment, rows, history, causes, confirmedPositions);
     pair.addRoleObserver((previous, next) -> {
       if (SimulatedPair.isTakeover(previous, next)) {
         lossTimes.put(next.epoch(), history.getTime());
@@ -230,7 +232,10 @@ public final class LossCheck {
         .filter(row -> row.kind().isBulk())
         .filter(row ->
             row.appliedAt() < lastCopyTimes.getOrDefault(report.epoch(), 0L)
-                || pair.getClusters().stream().allMatch(cluster -> rows.hasApplied(cluster, row)));
+                || pair.getClusters().stream()
+                    .allMatch(cluster ->
+                        rows.hasApplied(cluster, row)
+                            || confirmedPositions.hasConfirmed(cluster, row, report.epoch())));
   }
 
   /** Tells the history which rows of loads each report has lost. It requires all others. */

@@ -34,13 +34,18 @@ final class LossExportCheck {
 
   private Set<Integer> excludedPartitions = Set.of();
 
-  LossExportCheck(Deployment deployment, CommittedRows rows, History history, LossCauses causes) {
+  LossExportCheck(
+      Deployment deployment,
+      CommittedRows rows,
+      History history,
+      LossCauses causes,
+      ConfirmedPositions confirmedPositions) {
     this.deployment = deployment;
     pair = deployment.getPair();
     this.rows = rows;
     this.history = history;
     this.causes = causes;
-    confirmedPositions = new ConfirmedPositions(pair, deployment.getNetwork());
+    this.confirmedPositions = confirmedPositions;
   }
 
   /** See {@link LossCheck#excludePartitions}. */
