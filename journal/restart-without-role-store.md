@@ -17,12 +17,26 @@ the grantors' leases, but each restart took a server away for good, and the seco
 A run writes a `ResumeState` after its stop marker if its record is stale, it has a lease, and the store is unreachable. It takes no document after that. `ResumeCheck` starts the next run
 if the files and the release are the same, and running servers of both clusters remember the stopped run and no later one. The run registers with the first update of its record.
 
+## A stop of all servers during the outage
+
+The record names the stopped run for as long as the outage lasts, so a block image from that stop would pass for complete after a resumed run. The first version therefore distrusted every marker beside a
+`ResumeState`. That was a regression: after a clean stop of both clusters, each partition waited for all its voters, and reported a possible loss if the Standby was discarded.
+
+Three wishes cannot all hold. Take the voters A, B and C. C stops, and then B. If B may resume with only A, then B's image and C, without A and the other cluster, are exactly the disks of a clean stop.
+
+| option | result |
+| --- | --- |
+| Trust the marker unless a running server objects | Rejected on paper. That image would lose the resumed run's writes, however long it had lasted. |
+| Store the resumed run on a majority of the other cluster | Rejected on paper. The Active could not resume alone, which is the case of the discarded Standby. |
+| Store it on a majority of the own cluster, and ask a majority at the next start | Rejected on paper. The first server to start has nobody to ask, and would have to wait or to revise its verdict. |
+| **A resumed replica takes no Raft message until the partition's other servers have stored the run** | Chosen (`ResumeGuard`). Every later quorum has a server that refuses the image's hello, so the marker is final and no start waits. |
+
 ## What it costs
 
-The record names the stopped run for as long as the outage lasts, so a copy from that stop would have passed for complete after later runs. A stop marker beside a `ResumeState` therefore
-proves nothing: such a log is judged like that of a crash in the same outage. If both clusters stop more than 6 s into an outage, their logs are suspect, and wait for all voters.
+A partition that has a server down, and loses its quorum when a second one stops, returns only with the first server or the role store. `safe-to-stop` refuses that second stop.
+In a cluster with one replica per partition, nobody stores the run, so its marker still proves nothing.
 
-If the Standby is discarded during such a wait, the partition reports a possible loss that covers no write. A resumed run that finds another process's record when the store returns exits, and starts normally.
+A resumed run that finds another process's record when the store returns exits, and starts normally.
 
 A resumed server refuses chunks of a load that opened more than 128 load changes ago, until the store returns.
 

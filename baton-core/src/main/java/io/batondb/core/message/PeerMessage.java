@@ -134,10 +134,14 @@ public sealed interface PeerMessage extends Message {
    * The response to a {@link DiskQuery}.
    *
    * @param running whether the responder is that server, or is connected to it and hears from it
+   * @param storedObservations from the responder's disk: a run that began without the role store
    * @param unresponsiveServerIds the servers that the responder does not hear from
    */
   record DiskResponse(
-      boolean running, List<DiskObservation> observations, List<Integer> unresponsiveServerIds)
+      boolean running,
+      List<DiskObservation> observations,
+      List<DiskObservation> storedObservations,
+      List<Integer> unresponsiveServerIds)
       implements PeerMessage {}
 
   /**

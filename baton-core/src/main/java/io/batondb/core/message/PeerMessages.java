@@ -62,6 +62,8 @@ public final class PeerMessages {
           .addJson(162, PeerMessage.DefinitionResponse.class)
           .addJson(109, DiskQuery.class)
           .addJson(110, DiskResponse.class)
+          .addJson(410, ResumeMessage.Notice.class)
+          .addJson(411, ResumeMessage.Stored.class)
           .addJson(135, PeerMessage.DiskObjection.class)
           .addJson(111, SnapshotOffer.class)
           .addJson(112, SnapshotRequest.class)

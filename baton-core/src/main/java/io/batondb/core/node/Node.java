@@ -369,7 +369,7 @@ public final class Node implements ConnectionListener {
       } else if (request instanceof PeerMessage.DiskQuery query
           && startGuard != null
           && startGuard.receiveQuery(query)) {
-        responder.respond(new PeerMessage.DiskResponse(true, List.of(), List.of()));
+        responder.respond(new PeerMessage.DiskResponse(true, List.of(), List.of(), List.of()));
       } else if (running == null) {
         responder.fail(
             ErrorCode.UNAVAILABLE,

@@ -27,6 +27,7 @@ final class RestartGuard {
   private final VoterExclusions exclusions;
   private final DiskWitness witness;
   private final Shard shard;
+  private final ResumeGuard resumeGuard;
   private boolean stopped;
 
   RestartGuard(
@@ -36,15 +37,21 @@ final class RestartGuard {
     this.witness = witness;
     this.shard = shard;
     exclusions = registration.getExclusions();
+    resumeGuard = new ResumeGuard(context, registration, shard);
+  }
+
+  ResumeGuard getResumeGuard() {
+    return resumeGuard;
   }
 
   void startReplicas() {
     shard.start(registration.getEvidence());
+    resumeGuard.sendNotices();
   }
 
   /** Returns whether {@code envelope} may be processed, and revokes its sender's exclusion. */
   boolean admitMessage(PeerMessage.RaftEnvelope envelope) {
-    if (stopped) {
+    if (stopped || !resumeGuard.admitPartition(envelope.partition())) {
       return false;
     }
     if (envelope.message() instanceof RaftMessage.LogQuery query) {
@@ -78,6 +85,7 @@ final class RestartGuard {
 
   /** Runs every 200 ms. */
   void updateExclusions() {
+    resumeGuard.sendNotices();
     exclusions.removeExclusions(exclusion -> {
       Replica replica = shard.findReplica(exclusion.partition());
       return replica == null || replica.getRestartCheck().isObsolete(exclusion);

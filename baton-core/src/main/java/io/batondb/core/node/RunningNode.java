@@ -34,6 +34,7 @@ import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.PerformanceMessage;
 import io.batondb.core.message.Probe;
+import io.batondb.core.message.ResumeMessage;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.SwitchoverMessage;
 import io.batondb.core.node.metrics.LogGrowth;
@@ -108,7 +109,7 @@ final class RunningNode {
   private final AutomaticFailover automaticFailover;
   private final DiskGuard diskGuard;
   private final RestartGuard restartGuard;
-  private final DiskWitness witness = new DiskWitness();
+  private final DiskWitness witness;
   private final PeerSessions peerSessions;
   private final ChangeBarrier changeBarrier;
   private final AdminService adminService;
@@ -134,6 +135,7 @@ final class RunningNode {
       DiskRegistration registration,
       RequestTracker requests,
       ConnectionListener receiver) {
+    witness = new DiskWitness(registration.getResumedRuns()::getObservations);
     this.requests = requests;
 
     this.subscriptions = subscriptions;
@@ -356,6 +358,7 @@ final class RunningNode {
     return new PeerMessage.DiskResponse(
         peerSessions.isConnected(serverId) && context.peers().isAlive(serverId),
         witness.getObservations(serverId),
+        witness.getStoredObservations(serverId),
         context.peers().listUnresponsiveServerIds());
   }
 
@@ -410,6 +413,7 @@ final class RunningNode {
       case PeerMessage.CopyListRequest request -> recovery.respondToRequest(serverId, request);
       case PeerMessage.CopyList copies -> recovery.receiveCopies(serverId, copies);
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
+      case ResumeMessage resume -> restartGuard.getResumeGuard().receiveMessage(serverId, resume);
       case SwitchoverMessage measurement -> controller.receiveMessage(serverId, measurement);
       case PeerMessage.ReportRequest request -> statusCollector.respondToRequest(serverId, request);
       case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);

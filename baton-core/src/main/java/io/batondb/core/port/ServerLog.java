@@ -46,6 +46,9 @@ public interface ServerLog extends LogStore {
   /** A group whose state lets the next run start without the role store. */
   int RESUME_STATE_GROUP_ID = Integer.MAX_VALUE - 8;
 
+  /** A group whose state has the runs that other servers have started without the role store. */
+  int RESUMED_RUNS_GROUP_ID = Integer.MAX_VALUE - 9;
+
   /** Learns of an entry that a {@link #read} cannot return, just before that read's callback. */
   @FunctionalInterface
   interface DamageListener {

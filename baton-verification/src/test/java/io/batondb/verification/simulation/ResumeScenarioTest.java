@@ -4,6 +4,8 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -12,7 +14,6 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 
 /** Servers that stop and start again while the role store is unreachable. */
 final class ResumeScenarioTest {
@@ -133,15 +134,98 @@ final class ResumeScenarioTest {
     requireWritesWithoutOneServer();
   }
 
-  @Test
-  @ExpectedFailure("every partition is writable")
-  void majorityResumesAfterACleanStopDuringAnOutage() {
-    startSimulation(1);
+  @SeededTest
+  void majorityResumesAfterACleanStopDuringAnOutage(long seed) {
+    startSimulation(seed);
     Scheduler.Cancellable outage = blockRoleStore();
     Scenario.stopGracefully(simulation, simulation.getPair().getServers());
+    assertThat(east).allMatch(server -> server.getDisk().getImage().hasResumeState());
     outage.cancel();
 
     requireWritesWithoutOneServer();
+  }
+
+  @SeededTest
+  void majorityResumesAloneAfterACleanStopOfResumedRuns(long seed) {
+    startSimulation(seed);
+    Scheduler.Cancellable outage = blockRoleStore();
+    east.forEach(this::restartServer);
+    Scenario.writeToEveryPartition(simulation);
+    Scenario.stopGracefully(simulation, simulation.getPair().getServers());
+    outage.cancel();
+
+    east.subList(0, 2).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    Scenario.writeToEveryPartition(simulation);
+    simulation.getPair().getServers().forEach(SimulatedServer::start);
+    finishWithoutLoss(outage);
+  }
+
+  @SeededTest
+  void discardOfTheStandbyAfterACleanStopDuringAnOutageReportsNoLoss(long seed) {
+    startSimulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    Scheduler.Cancellable outage = blockRoleStore();
+    Scenario.stopGracefully(simulation, simulation.getPair().getServers());
+    outage.cancel();
+    east.forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    west.forEach(SimulatedServer::start);
+    Scenario.completeRejoin(simulation, /* discard= */ true);
+
+    Scenario.writeToEveryPartition(simulation);
+    finishWithoutLoss(outage);
+  }
+
+  /** The last server has stopped cleanly, lacks the resumed run's writes, and no witness runs. */
+  @SeededTest
+  void voterThatHasRestartedRefusesTheImageOfAnEarlierStop(long seed) {
+    startSimulation(seed);
+    Scheduler.Cancellable outage = blockRoleStore();
+    SimulatedServer restored = east.get(1);
+    stopServer(restored);
+    DiskImage image = restored.getDisk().getImage().createBlockImage();
+    restored.start();
+    simulation.runUntil("the server had caught up", restored::isReady);
+    simulation.runFor(Duration.ofSeconds(2));
+    stopServer(east.getLast());
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+    restored.getDisk().restoreImage(image);
+    outage.cancel();
+    lag.cancel();
+
+    east.subList(1, 3).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(StatusCheck.getNode(east.getLast()).getWriteHealth().writablePartitionCount())
+        .isZero();
+    simulation.getPair().getServers().forEach(SimulatedServer::start);
+    finishWithoutLoss(outage);
+  }
+
+  /** Otherwise the stopped voter and an image of the resumed server's stop would form a quorum. */
+  @SeededTest
+  void resumedReplicaVotesOnlyOnceItsVotersHaveStoredItsRun(long seed) {
+    startSimulation(seed);
+    Scheduler.Cancellable outage = blockRoleStore();
+    Scenario.stopGracefully(simulation, east.subList(1, 3));
+
+    east.get(1).start();
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(east.get(1).isStarting()).isFalse();
+    assertThat(StatusCheck.getNode(east.getFirst()).getWriteHealth().writablePartitionCount())
+        .isZero();
+    outage.cancel();
+    simulation.runFor(Duration.ofSeconds(10));
+    Scenario.writeToEveryPartition(simulation);
+    east.getLast().start();
+    finishWithoutLoss(outage);
   }
 
   @SeededTest
@@ -205,7 +289,15 @@ final class ResumeScenarioTest {
     outage.cancel();
     lag.cancel();
     simulation.getPair().getServers().stream().skip(1).forEach(SimulatedServer::start);
-    Scenario.requireWaitForServer(simulation, east.getFirst());
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(45));
+    // The last server has stored the resumed run, so it knows that the image is an old disk.
+    PairStatus status = Scenario.getStatus(simulation);
+    assertThat(status.writable()).isFalse();
+    assertThat(status.problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.NO_QUORUM)
+        .isNotEmpty()
+        .allMatch(problem ->
+            problem.message().contains("start servers=[east-1, east-2] on their own disks"));
     east.getFirst().start();
     finishWithoutLoss(outage);
   }

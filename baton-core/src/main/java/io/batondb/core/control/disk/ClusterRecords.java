@@ -45,7 +45,10 @@ final class ClusterRecords {
     }
   }
 
-  /** {@code observations} include the last run that has registered on {@code disk}. */
+  /**
+   * @param observations include the last run that has registered on {@code disk}
+   * @param hasFinalStop false if a run that nobody has stored may have followed the log's marker
+   */
   RestartEvidence createEvidence(
       DiskIdentity disk,
       List<DiskObservation> observations,
@@ -53,6 +56,7 @@ final class ClusterRecords {
       ServerLog log,
       long recoveredSequence,
       boolean hadStandby,
+      boolean hasFinalStop,
       WitnessQuery witnesses) {
     DiskObservation lastRun =
         observations.stream()
@@ -68,7 +72,8 @@ final class ClusterRecords {
     if (log.hasDamagedBatch()
         || (lastRun != null && lastRun.durableSequence() > recoveredSequence)) {
       condition = LogCondition.DAMAGED;
-    } else if (knowsLastRun && (lastRun == null || hasFinalStopMarker(log, lastRun))) {
+    } else if (knowsLastRun
+        && (lastRun == null || (hasFinalStop && StopMarker.isWrittenSince(log, disk, lastRun)))) {
       condition = LogCondition.COMPLETE;
     } else if (!knowsLastRun
         || log.hasRecoveredState(ServerLog.SUSPECTED_COPY_GROUP_ID)
@@ -97,11 +102,6 @@ final class ClusterRecords {
         serverIds.stream()
             .filter(serverId -> !hasStarted(serverId, disk.generation()))
             .collect(Collectors.toSet()));
-  }
-
-  /** After a stop with a {@link ResumeState}, a run that no record names may have followed. */
-  private static boolean hasFinalStopMarker(ServerLog log, DiskObservation lastRun) {
-    return StopMarker.isWritten(log, lastRun.runId()) && !ResumeState.isStored(log);
   }
 
   private boolean hasStarted(int serverId, long generation) {

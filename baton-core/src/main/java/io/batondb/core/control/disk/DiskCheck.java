@@ -189,6 +189,10 @@ public final class DiskCheck {
     var earlierDisks = new ArrayList<>(observations);
     earlierDisks.removeIf(observation -> observation.diskId() == current.diskId());
     List<VoterExclusion> exclusions = record == null ? List.of() : record.exclusions();
+    // A partition's only replica has no other server that would have stored a resumed run.
+    boolean hasFinalStop =
+        !ResumeState.isStored(environment.logStore())
+            || topology.getReplicas(self.cluster(), 0).size() > 1;
     // An earlier attempt of this run may have replaced the record of the previous run.
     RestartEvidence proven =
         evidence != null && record != null && record.runId() == runId
@@ -200,10 +204,11 @@ public final class DiskCheck {
                 environment.logStore(),
                 recoveredSequence,
                 hadStandby(self, metadata.getRoles(), environment.logStore()),
+                hasFinalStop,
                 witnesses);
     evidence = proven;
     storeCondition(proven.condition());
-    ResumeState.clear(environment.logStore());
+    ResumeState.clear(environment.logStore(), /* keepsMarker= */ hasFinalStop);
     // The run is durable before any witness can observe it.
     current.write(
         environment.logStore(),

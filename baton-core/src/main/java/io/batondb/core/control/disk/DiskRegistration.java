@@ -32,6 +32,7 @@ public final class DiskRegistration implements IdentityStore {
   private final String path;
   private final RestartEvidence evidence;
   private final VoterExclusions exclusions;
+  private final ResumedRuns resumedRuns;
   private DiskIdentity identity;
   private List<DiskObservation> earlierDisks;
   private LongSupplier timeSource = () -> 0;
@@ -63,6 +64,7 @@ public final class DiskRegistration implements IdentityStore {
       long version) {
     this.earlierDisks = earlierDisks;
     exclusions = new VoterExclusions(environment.logStore(), storedExclusions);
+    resumedRuns = new ResumedRuns(environment.logStore());
     this.evidence = evidence;
     this.environment = environment;
     this.identity = identity;
@@ -92,6 +94,21 @@ public final class DiskRegistration implements IdentityStore {
     registration.leaseRoleVersion = state.usableRoleVersion();
     registration.setStaleMark(true);
     return registration;
+  }
+
+  public boolean isUnregistered() {
+    return unregistered;
+  }
+
+  /** Returns the start of this run while no record names it, else null. */
+  public @Nullable DiskObservation findUnregisteredRun() {
+    return unregistered
+        ? identity.toHistory().createObservation(identity.runs().getLast().startSequence())
+        : null;
+  }
+
+  public ResumedRuns getResumedRuns() {
+    return resumedRuns;
   }
 
   /** Returns the role version whose grantors counted when the previous run stopped, or 0. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskWitness {
   private final Map<Integer, ObservedServer> serversById = new HashMap<>();
+  private final IntFunction<List<DiskObservation>> storedObservations;
 
   /** The latest run is kept apart, so that recording a message allocates nothing. */
   private static final class ObservedServer {
@@ -36,6 +38,16 @@ public final class DiskWitness {
     }
   }
 
+  /** {@code storedObservations} returns what earlier runs have stored of a server's runs. */
+  public DiskWitness(IntFunction<List<DiskObservation>> storedObservations) {
+    this.storedObservations = storedObservations;
+  }
+
+  /** See {@link ResumedRuns}. */
+  public List<DiskObservation> getStoredObservations(int serverId) {
+    return storedObservations.apply(serverId);
+  }
+
   /** Returns one observation for each disk that {@code serverId} has used, the latest one last. */
   public List<DiskObservation> getObservations(int serverId) {
     var observations = new ArrayList<DiskObservation>();
@@ -53,6 +65,11 @@ public final class DiskWitness {
    */
   public @Nullable DiskObservation admitRun(PeerMessage.Hello hello) {
     DiskHistory history = hello.disk();
+    for (DiskObservation stored : getStoredObservations(hello.serverId())) {
+      if (history.isBehind(stored)) {
+        return stored;
+      }
+    }
     DiskRun run = history.getCurrentRun();
     long durableSequence = run.startSequence();
     var otherDisks = new ArrayList<DiskObservation>();

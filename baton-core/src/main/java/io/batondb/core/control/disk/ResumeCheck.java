@@ -158,7 +158,7 @@ public final class ResumeCheck {
             self.id(),
             DiskCheck.createRun(
                 identity, witnesses.getObservations(), runId, log.getDurableSequence()));
-    ResumeState.clear(log);
+    ResumeState.clear(log, /* keepsMarker= */ false);
     // No record confirms the marker, so the replicas compare their logs as after a crash.
     var evidence =
         new RestartEvidence(

@@ -45,9 +45,11 @@ record ResumeState(
   }
 
   /** The record may still name the stopped run, whose marker alone would make the log complete. */
-  static void clear(ServerLog log) {
+  static void clear(ServerLog log, boolean keepsMarker) {
     if (isStored(log)) {
-      StopMarker.clearMarker(log, () -> {});
+      if (!keepsMarker) {
+        StopMarker.clearMarker(log, () -> {});
+      }
       log.writeState(GROUP_ID);
     }
   }

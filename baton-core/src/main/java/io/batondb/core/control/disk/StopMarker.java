@@ -1,5 +1,7 @@
 package io.batondb.core.control.disk;
 
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.message.DiskObservation;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.LogWrite;
 import java.nio.ByteBuffer;
@@ -15,8 +17,12 @@ public final class StopMarker {
 
   private StopMarker() {}
 
-  static boolean isWritten(LogStore store, long runId) {
-    return Arrays.equals(store.getRecoveredLog(GROUP_ID).state(), encodeRunId(runId));
+  /** Returns whether the marker is that of {@code lastRun}, or of a later run on {@code disk}. */
+  static boolean isWrittenSince(LogStore store, DiskIdentity disk, DiskObservation lastRun) {
+    return disk.runs().stream()
+        .filter(run -> run.id() == lastRun.runId() || run.startCount() > lastRun.startCount())
+        .anyMatch(
+            run -> Arrays.equals(store.getRecoveredLog(GROUP_ID).state(), encodeRunId(run.id())));
   }
 
   static void writeMarker(LogStore store, long runId, Runnable onDurable) {

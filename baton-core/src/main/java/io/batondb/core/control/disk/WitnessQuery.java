@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ final class WitnessQuery implements ConnectionListener {
   private final Set<Connection> localConnections = new HashSet<>();
   private final Map<Connection, Integer> pendingServerIds = new LinkedHashMap<>();
   private final List<DiskObservation> observations = new ArrayList<>();
+
+  /** These come from the responders' disks, so they make nobody a witness of the last run. */
+  private final List<DiskObservation> storedObservations = new ArrayList<>();
 
   /** The servers that all responders report as silent, or null before the first response. */
   private @Nullable Set<Integer> unresponsiveServerIds;
@@ -95,7 +99,7 @@ final class WitnessQuery implements ConnectionListener {
   }
 
   List<DiskObservation> getObservations() {
-    return observations;
+    return Stream.concat(observations.stream(), storedObservations.stream()).toList();
   }
 
   /**
@@ -112,6 +116,7 @@ final class WitnessQuery implements ConnectionListener {
       localWitness |= localConnections.contains(connection) && !reply.observations().isEmpty();
       remoteWitness |= !localConnections.contains(connection) && !reply.observations().isEmpty();
       observations.addAll(reply.observations());
+      storedObservations.addAll(reply.storedObservations());
       recordUnresponsiveServers(reply, hadWitness);
     }
     if (Objects.equals(pendingServerIds.get(connection), self.id())) {

@@ -123,6 +123,10 @@ public final class RestartCheck {
     }
   }
 
+  public List<Long> listVoters() {
+    return raft.getMembership().voters();
+  }
+
   /** See {@link RaftNode#listAwaitedVoters}. */
   public List<Long> listAwaitedVoters() {
     return raft.listAwaitedVoters();

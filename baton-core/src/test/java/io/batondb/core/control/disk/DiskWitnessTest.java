@@ -55,7 +55,7 @@ class DiskWitnessTest {
   void runIsAdmittedIfAndOnlyIfTheDiskHasEveryObservedWrite(int seed) {
     var random = new SplittableRandom(seed);
     for (int trial = 0; trial < 200; trial++) {
-      var witness = new DiskWitness();
+      var witness = new DiskWitness(_ -> List.of());
       var disk = new ModelDisk(new DiskHistory(DISK_ID, List.of()), List.of());
       var copies = new ArrayList<>(List.of(disk));
       List<Long> observedWrites = List.of();
@@ -82,7 +82,7 @@ class DiskWitnessTest {
 
   @Test
   void intactDiskIsAdmittedAfterMoreRunsThanItsHistoryHolds() {
-    var witness = new DiskWitness();
+    var witness = new DiskWitness(_ -> List.of());
     ModelDisk disk = new ModelDisk(new DiskHistory(DISK_ID, List.of()), List.of()).startRun(1);
     witness.admitRun(createHello(disk.history()));
     witness.recordSequence(SERVER_ID, 1);
@@ -96,7 +96,7 @@ class DiskWitnessTest {
 
   @Test
   void laterRunOnAnotherDiskSupersedesAnEarlierOne() {
-    var witness = new DiskWitness();
+    var witness = new DiskWitness(_ -> List.of());
     PeerMessage.Hello original =
         createHello(new DiskHistory(DISK_ID, List.of(new DiskRun(10, 1, 0))));
     PeerMessage.Hello newcomer = createHello(new DiskHistory(8, List.of(new DiskRun(11, 2, 0))));
@@ -111,7 +111,7 @@ class DiskWitnessTest {
 
   @Test
   void emptyDisksDoNotEvictTheOneWithTheData() {
-    var witness = new DiskWitness();
+    var witness = new DiskWitness(_ -> List.of());
     for (int count = 1; count < 100; count++) {
       witness.admitRun(createHello(new DiskHistory(count, List.of(new DiskRun(count, count, 0)))));
       witness.recordSequence(SERVER_ID, count == 3 ? 1_000_000 : count);

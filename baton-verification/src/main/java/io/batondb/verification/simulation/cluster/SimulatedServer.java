@@ -196,9 +196,8 @@ public final class SimulatedServer {
   }
 
   private void exitCleanly() {
-    // A process that has not started its replicas writes no stop marker. The marker proves nothing
-    // if the next run may start without the role store.
-    stoppedCleanly = !isStarting() && !disk.getImage().hasResumeState();
+    // A process that has not started its replicas writes no stop marker.
+    stoppedCleanly = !isStarting();
     kill();
   }
 
