@@ -33,6 +33,9 @@ final class HeldWrites {
   /** The sizes of the first slices. The next one takes the rest. */
   private static final int[] SLICE_PERCENTS = {12, 38};
 
+  /** The work on a smaller backlog is too short to delay the oldest writes. */
+  private static final int MIN_PACED_COUNT = 48;
+
   private static final int MIN_SLICE_SIZE = 12;
   private static final int MAX_SLICE_SIZE = 1024;
 
@@ -177,7 +180,7 @@ final class HeldWrites {
    * by which its writes are younger than the oldest one.
    */
   long getSliceDelayNanos() {
-    if (sliceCount > SLICE_PERCENTS.length) {
+    if (sliceCount > SLICE_PERCENTS.length || backlogCount < MIN_PACED_COUNT) {
       return 0;
     }
     long slackNanos = releasedWrites.getFirst().getDeadlineNanos() - earliestDeadlineNanos;

@@ -84,6 +84,13 @@ class HeldWritesTest {
   }
 
   @Test
+  void smallBacklogWaitsForNoSlice() {
+    holdAndRelease(createBacklog(40, 10));
+    takeSlice(_ -> false);
+    assertThat(heldWrites.getSliceDelayNanos()).isZero();
+  }
+
+  @Test
   void appliedWritesComeLast() {
     List<Write> backlog = createBacklog(100, 2);
     List<Write> applied = backlog.subList(0, 30);
