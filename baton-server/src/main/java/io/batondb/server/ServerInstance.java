@@ -25,6 +25,7 @@ import io.batondb.server.http.HttpApi;
 import io.batondb.server.rolestore.RoleStoreCopier;
 import io.batondb.server.rolestore.RoleStoreLogin;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
+import io.batondb.server.warmup.EarlyCollector;
 import io.batondb.server.warmup.WarmUpTrigger;
 import io.batondb.storage.log.LogSettings;
 import io.batondb.storage.log.WriteAheadLog;
@@ -162,6 +163,9 @@ final class ServerInstance implements Disk {
     created.addViewListener(view -> directory.claimForPair(view.topology()));
     created.addViewListener(view -> directory.raiseFeatureLevel(view.catalog().featureLevel()));
     created.addViewListener(view -> prepareSwitchovers(view, log));
+    EarlyCollector.create(scheduler)
+        .ifPresent(
+            collector -> created.addViewListener(view -> collector.followRoles(view.roles())));
     created.addViewListener(
         view -> gatewayRuntime.getScheduler().execute(() -> gateway.setServerView(view)));
     if (cql != null) {

@@ -1,6 +1,6 @@
 /**
- * A trial run of the write path and of a switchover, so that the JVM has compiled both before the
- * real one.
+ * Prepares the JVM for a switchover: a trial run, so that the code is compiled, and early
+ * collections.
  */
 @NullMarked
 package io.batondb.server.warmup;
