@@ -46,6 +46,8 @@ public final class PauseWindow {
   public void followMarkers(MarkerPurpose purpose) {
     if (!paused && purpose == MarkerPurpose.FENCE_SOON) {
       fenceNearUntilNanos = scheduler.getNanoTime() + PREPARATION_NANOS;
+      // The last round was slow, perhaps because of a server whose leaderships must leave.
+      endNanos = 0;
     } else if (!paused && purpose == MarkerPurpose.FENCE_NEXT) {
       endNanos = scheduler.getNanoTime() + PREPARATION_NANOS;
     }

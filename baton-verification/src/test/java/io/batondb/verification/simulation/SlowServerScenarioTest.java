@@ -230,6 +230,33 @@ class SlowServerScenarioTest {
   }
 
   @SeededTest
+  void stallsOf120MillisMoveNoLeadershipUnderNetworkDelay(long seed) {
+    var fixture = new Fixture(seed, 5);
+    long expectedTermSum = fixture.sumTerms();
+    fixture
+        .simulation
+        .getNetwork()
+        .addDelay(selectOutgoing(fixture.getServer(EAST)), Duration.ofMillis(15));
+    getProcess(fixture.getServer(EAST))
+        .limitDutyCycle(Duration.ofMillis(1013), Duration.ofMillis(120));
+    fixture.measureMaxWaitMillis(Duration.ofSeconds(40));
+    assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
+  }
+
+  @SeededTest
+  void serversThatAreAllALittleLateKeepTheirLeadershipsInASwitchover(long seed) {
+    var fixture = new Fixture(seed, 5);
+    long expectedTermSum = fixture.sumTerms();
+    List<SimulatedServer> servers = fixture.simulation.getPair().getServers(EAST);
+    for (SimulatedServer server : servers.subList(1, servers.size())) {
+      getProcess(server).limitDutyCycle(Duration.ofMillis(230), Duration.ofMillis(50));
+    }
+    fixture.simulation.runFor(SETTLE_TIME);
+    Scenario.completeSwitchover(fixture.simulation);
+    assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
+  }
+
+  @SeededTest
   void briefStarvationMovesNoLeadership(long seed) {
     var fixture = new Fixture(seed, 5);
     long expectedTermSum = fixture.sumTerms();

@@ -129,7 +129,7 @@ public final class FailureDetector {
   }
 
   private @Nullable Suspicion evaluatePeer(PeerMonitor peer, List<PeerMonitor> neighbors) {
-    double delayMillis = peer.getDelayMillis();
+    double delayMillis = peer.getLastingDelayMillis();
     double meanMillis = peer.getStatistics().getMeanMillis();
     if (neighbors.size() < 2
         || (delayMillis < MIN_TIMEOUT_MILLIS && meanMillis < MIN_SLOW_MEAN_MILLIS)) {

@@ -30,6 +30,7 @@ public final class LoadShare {
   private double tokens = BURST_TICK_COUNT;
   private double steps = STEP_COUNT;
   private double overloadPercent;
+  private double neighborOverloadPercent;
   private int remainingShedTicks;
 
   /**
@@ -38,6 +39,7 @@ public final class LoadShare {
    */
   void recordTick(double weight, double neighborPercent) {
     overloadPercent += TICK_WEIGHT * ((weight > 0 ? 100 : 0) - overloadPercent);
+    neighborOverloadPercent = neighborPercent;
     double permittedShare =
         Math.clamp(NEIGHBOR_FACTOR * neighborPercent / 100, MIN_PERMITTED_SHARE, 1);
     tokens = Math.min(BURST_TICK_COUNT, tokens + permittedShare - weight);
@@ -69,9 +71,12 @@ public final class LoadShare {
     return (int) (100 * Math.floor(Math.max(0, steps - LEADER_STEP_COUNT)) / CLIENT_STEP_COUNT);
   }
 
-  /** Returns whether about three ticks of the last second were overloaded. */
+  /**
+   * Returns whether about three ticks more than the neighbors' median were overloaded in the last
+   * second.
+   */
   public boolean isRecentlyOverloaded() {
-    return overloadPercent >= 100 * MIN_PERMITTED_SHARE;
+    return overloadPercent >= 100 * MIN_PERMITTED_SHARE + neighborOverloadPercent;
   }
 
   /** Returns whether the load has been cut within the last second. */

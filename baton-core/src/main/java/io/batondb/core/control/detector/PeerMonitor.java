@@ -28,6 +28,7 @@ final class PeerMonitor {
   private long probeAgeNanos;
 
   private long roundTripNanos;
+  private long previousRoundTripNanos;
   private int remainingImpairedTicks;
   private int remainingSlowTicks;
 
@@ -88,6 +89,7 @@ final class PeerMonitor {
     }
     // An echo older than one interval means that the peer has not received the later probes.
     long sentAtNanos = echo.nanos() + Math.min(probe.echoDelayNanos(), FailureDetector.TICK_NANOS);
+    previousRoundTripNanos = roundTripNanos;
     roundTripNanos = Math.max(0, now.nanos() - Math.max(sentAtNanos, resumedAtNanos));
   }
 
@@ -126,6 +128,14 @@ final class PeerMonitor {
     return Math.max(roundTripNanos, probeAgeNanos - FailureDetector.TICK_NANOS) / 1e6;
   }
 
+  /** Like {@link #getDelayMillis}, without one late probe, whose sender is running again. */
+  double getLastingDelayMillis() {
+    return Math.max(
+            Math.min(roundTripNanos, previousRoundTripNanos),
+            probeAgeNanos - FailureDetector.TICK_NANOS)
+        / 1e6;
+  }
+
   DelayStatistics getStatistics() {
     return statistics;
   }
@@ -133,8 +143,9 @@ final class PeerMonitor {
   void setSuspicion(@Nullable Suspicion next) {
     suspicion = next;
     if (next != null) {
+      // The peer would give up all its leaderships, after a stall that has ended within a tick.
+      remainingSlowTicks = remainingImpairedTicks > 0 ? HOLD_TICK_COUNT : 0;
       remainingImpairedTicks = HOLD_TICK_COUNT;
-      remainingSlowTicks = HOLD_TICK_COUNT;
     }
   }
 

@@ -100,6 +100,8 @@ final class SwitchoverSteps implements TransitionSteps {
     } else if (caughtUp
         || (bestMarkerMillis <= request.maxPauseMillis() / 4
             && lagMillis <= bestMarkerMillis + LAG_MARGIN_MILLIS)) {
+      // Nothing waits for this round. It opens the servers' pause windows.
+      controller.getMarkerProbe().measureRoundTrip(MarkerPurpose.FENCE_NEXT, _ -> {});
       controller.commit(RoleTransitions.fence(roles), List.of());
     }
   }
