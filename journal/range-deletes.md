@@ -32,6 +32,14 @@ Only the chosen ones were built.
 - A lost claim that had seen a lost range delete was replayed, although its retry may have been told that it failed. It is now a conflict.
 - A read first held all ranges of its partition key. A queue that deletes adjacent ranges has millions within a grace period, so it now holds 8,192 bounds and reads them again for the rest.
 
+## Queues
+
+A read passed all range deletes of its partition key, so a queue that deletes up to its head got slower by about 2.5 µs with each. Their keys now begin with the upper bound,
+and a read takes them in descending order until the rest end before its rows. The bound is not escaped: one that is a prefix of another sorts by the bytes that follow it,
+which only makes the read take a few too many. The check whether a whole query is deleted starts after the known empty ranges, and ends at once if no range delete reaches the query's end.
+
+With 50,000 range deletes, a read from a cursor, of the newest rows, or of the head now makes at most 6 read calls (`RangeDeleteTest`). The first reads of the head after a start still pass them all.
+
 ## Checks
 
 `RetentionModelTest` compares the real store with a model, with removals, restarts and a moving horizon. `RangeDeleteScenarioTest` has a history under random faults and switchovers,
@@ -43,6 +51,7 @@ On real processes, a pair with 900,000 hidden rows and 3,300 range deletes lost 
 ## What remains
 
 - **Erasure waits for the horizon**, which an open load or a stalled link can hold. A position in the Horizon record that both clusters have would let merges strip the values at once, leaving tombstones.
-- **A read passes all range deletes of its partition key.** Keys that sort by the upper bound would let the read of a queue's head skip the old ones.
+- **A read passes the range deletes without an upper bound**, as when a partition key is cleared and rewritten again and again, and those above its rows.
+  Dropping one that a later one encloses must wait for the horizon too.
 - A replay restores lost rows before a lost range delete of the same parcel, so they are visible for a moment. A backfill does the same.
 - The random simulation's main table has no range deletes, because its loss and stream checks decode single keys. So no test combines them with a last resort, or with a failover during other faults.

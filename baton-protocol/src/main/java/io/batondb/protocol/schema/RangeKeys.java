@@ -2,7 +2,6 @@ package io.batondb.protocol.schema;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -12,15 +11,19 @@ import org.jspecify.annotations.Nullable;
  * The keys of range deletes. A range delete is a delete of such a key, so it is stored, copied and
  * rewound like any mutation. It hides the rows of its range that have a lower version.
  *
- * <p>The key is the encoded partition key with the highest bit of its length set, each bound
- * without the partition key and after its length (16 bits), and a stamp (64 bits). The stamp makes
- * the key unique, so that no range delete replaces another.
+ * <p>The key is the encoded partition key with the highest bit of its length set, whether it has no
+ * upper bound (8 bits), the upper and the lower bound without the partition key, the length of the
+ * upper one (16 bits), and a stamp (64 bits). So a read can skip the range deletes that end before
+ * its rows. The stamp makes the key unique, so that no range delete replaces another.
  */
 public final class RangeKeys {
   /** Leaves room below {@link RowRange#MAX_BOUND_BYTES} for a hash and the fields of an export. */
   public static final int MAX_BYTES = 2000;
 
   private static final int FLAG = 0x80;
+  private static final byte BOUNDED = 0;
+  private static final byte UNBOUNDED = 1;
+  private static final int TRAILER_BYTES = Short.BYTES + Long.BYTES;
 
   private RangeKeys() {}
 
@@ -59,14 +62,45 @@ public final class RangeKeys {
     byte[] prefix = Objects.requireNonNull(range.prefix());
     byte[] lower = Objects.requireNonNullElse(range.lowerKey(), prefix);
     byte[] upper = Objects.requireNonNullElse(range.upperKey(), prefix);
-    int length = lower.length + upper.length - prefix.length + 2 * Short.BYTES + Long.BYTES;
+    int length = lower.length + upper.length - prefix.length + 1 + TRAILER_BYTES;
     validateRange(range, length);
-    ByteBuffer key = ByteBuffer.allocate(length).put(createRangePrefix(prefix, 0));
-    for (byte[] bound : new byte[][] {lower, upper}) {
-      int suffixLength = bound.length - prefix.length;
-      key.putShort((short) suffixLength).put(bound, prefix.length, suffixLength);
-    }
-    return key.array();
+    int upperLength = upper.length - prefix.length;
+    return ByteBuffer.allocate(length)
+        .put(createRangePrefix(prefix, 0))
+        .put(upperLength == 0 ? UNBOUNDED : BOUNDED)
+        .put(upper, prefix.length, upperLength)
+        .put(lower, prefix.length, lower.length - prefix.length)
+        .putShort((short) upperLength)
+        .array();
+  }
+
+  /**
+   * Returns a key below each range delete of {@code prefix} whose upper bound is at least {@code
+   * rowKey}. A {@code rowKey} without that prefix must be above all of its rows.
+   */
+  public static byte[] createSeekKey(byte[] prefix, byte[] rowKey) {
+    boolean bounded =
+        rowKey.length >= prefix.length
+            && Arrays.equals(prefix, 0, prefix.length, rowKey, 0, prefix.length);
+    ByteBuffer key =
+        ByteBuffer.allocate(1 + (bounded ? rowKey.length : prefix.length))
+            .put(createRangePrefix(prefix, 0));
+    return (bounded
+            ? key.put(BOUNDED).put(rowKey, prefix.length, key.remaining())
+            : key.put(UNBOUNDED))
+        .array();
+  }
+
+  /**
+   * Returns the lowest row key whose {@linkplain #createSeekKey seek key} is above {@code key}, a
+   * range delete with an upper bound.
+   */
+  public static byte[] createRowKeyAbove(byte[] key) {
+    byte[] prefix = createRowPrefix(key, 0);
+    return ByteBuffer.allocate(key.length)
+        .put(prefix)
+        .put(key, prefix.length + 1, key.length - prefix.length - 1)
+        .array();
   }
 
   private static void validateRange(RowRange range, int keyLength) {
@@ -87,32 +121,34 @@ public final class RangeKeys {
    * @throws BatonException if it is malformed
    */
   public static RowRange decodeRange(byte[] key) {
-    if (key.length < Short.BYTES || RowKeys.getPrefixLength(key, 0) > key.length) {
+    int boundsEnd = key.length - TRAILER_BYTES;
+    if (key.length < Short.BYTES || RowKeys.getPrefixLength(key, 0) >= boundsEnd) {
       throw createMalformedError(key);
     }
     byte[] prefix = createRowPrefix(key, 0);
-    ByteBuffer input = ByteBuffer.wrap(key).position(prefix.length);
-    RowRange range;
-    try {
-      range = new RowRange(prefix, readBound(input, prefix), readBound(input, prefix), false);
-    } catch (BufferUnderflowException underflow) {
+    int upperStart = prefix.length + 1;
+    int upperEnd = upperStart + Short.toUnsignedInt(ByteBuffer.wrap(key).getShort(boundsEnd));
+    if (upperEnd > boundsEnd
+        || key[prefix.length] != (upperEnd == upperStart ? UNBOUNDED : BOUNDED)) {
       throw createMalformedError(key);
     }
-    if (input.remaining() != Long.BYTES) {
-      throw createMalformedError(key);
-    }
+    var range =
+        new RowRange(
+            prefix,
+            readBound(prefix, key, upperEnd, boundsEnd),
+            readBound(prefix, key, upperStart, upperEnd),
+            false);
     validateRange(range, key.length);
     return range;
   }
 
-  private static byte @Nullable [] readBound(ByteBuffer input, byte[] prefix) {
-    int suffixLength = Short.toUnsignedInt(input.getShort());
-    if (suffixLength == 0) {
-      return null;
-    }
-    byte[] bound = Arrays.copyOf(prefix, prefix.length + suffixLength);
-    input.get(bound, prefix.length, suffixLength);
-    return bound;
+  private static byte @Nullable [] readBound(byte[] prefix, byte[] key, int start, int end) {
+    return start == end
+        ? null
+        : ByteBuffer.allocate(prefix.length + end - start)
+            .put(prefix)
+            .put(key, start, end - start)
+            .array();
   }
 
   private static BatonException createMalformedError(byte[] key) {

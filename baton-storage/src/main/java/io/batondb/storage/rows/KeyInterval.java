@@ -87,6 +87,11 @@ record KeyInterval(
     return !precedes(other) && !other.precedes(this);
   }
 
+  boolean encloses(KeyInterval other) {
+    return Arrays.compareUnsigned(lower, other.lower) <= 0
+        && Arrays.compareUnsigned(getUpper(), other.getUpper()) >= 0;
+  }
+
   /** Returns whether the intervals overlap or are adjacent. */
   boolean touches(KeyInterval other) {
     return overlaps(other)

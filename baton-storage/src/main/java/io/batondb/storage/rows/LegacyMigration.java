@@ -114,19 +114,33 @@ final class LegacyMigration {
   private void migrateFamilies() throws IOException, RocksDBException {
     List<LegacyStore.Family> families = new ArrayList<>(source.listFamilies());
     families.sort(Comparator.comparingLong(LegacyStore.Family::getSizeBytes));
-    long remainingBytes = families.stream().mapToLong(LegacyStore.Family::getSizeBytes).sum();
+    long totalBytes = families.stream().mapToLong(LegacyStore.Family::getSizeBytes).sum();
+    long remainingBytes = totalBytes;
+    long startNanos = System.nanoTime();
     try (ExecutorService threads =
         Executors.newFixedThreadPool(
             threadCount, Thread.ofPlatform().name("rows-migrate-", 0).factory())) {
       for (LegacyStore.Family family : families) {
         LOGGER.info(
-            "converting the row files to format version {}: remainingBytes={}",
+            "converting the row files to format version {}; the server is unreachable until that ends: remainingBytes={} remainingSeconds={}",
             Manifest.FORMAT_VERSION,
-            remainingBytes);
+            remainingBytes,
+            remainingBytes == totalBytes
+                ? "unknown"
+                : Math.round(
+                    measureSeconds(startNanos) * remainingBytes / (totalBytes - remainingBytes)));
         migrateFamily(family, threads);
         remainingBytes -= family.getSizeBytes();
       }
     }
+    LOGGER.info(
+        "converted the row files: totalBytes={} seconds={}",
+        totalBytes,
+        Math.round(measureSeconds(startNanos)));
+  }
+
+  private static double measureSeconds(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 
   private void migrateFamily(LegacyStore.Family family, ExecutorService threads)

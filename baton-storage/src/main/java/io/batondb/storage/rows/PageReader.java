@@ -69,11 +69,17 @@ final class PageReader {
             ? new RangeDeletes(files, bufferedRows, query.tableId(), endVersion)
             : null;
     byte[] prefix = query.range().prefix();
-    coveringVersion =
-        rangeDeletes == null || prefix == null || RangeKeys.isRangeKey(prefix, 0)
-            ? Long.MIN_VALUE
-            : rangeDeletes.findCoveringVersion(query.range());
     List<KeyInterval> emptyRanges = read.plan().emptyRanges();
+    List<KeyInterval> intervals =
+        emptyRanges.isEmpty() ? List.of(interval) : interval.subtractAll(emptyRanges);
+    coveringVersion =
+        rangeDeletes == null
+                || prefix == null
+                || RangeKeys.isRangeKey(prefix, 0)
+                || intervals.isEmpty()
+            ? Long.MIN_VALUE
+            : rangeDeletes.findCoveringVersion(
+                prefix, intervals.getFirst().extendTo(intervals.getLast()));
     rows =
         new MergedRows(
             query.rangeMode() == RowQuery.RangeMode.RANGE_DELETES_ONLY
@@ -81,7 +87,7 @@ final class PageReader {
                 : files,
             bufferedRows,
             query.tableId(),
-            emptyRanges.isEmpty() ? List.of(interval) : interval.subtractAll(emptyRanges),
+            intervals,
             new RunView.ReadOptions(query.retention(), coveringVersion, diskBound));
   }
 

@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +20,9 @@ final class RangeDeletes {
 
   /** Bounds the heap of a read. A partition key with more ranges is loaded in several passes. */
   static final int MAX_ENTRY_COUNT = 8192;
+
+  /** A read loads this many more range deletes than it needs yet, so that few take one pass. */
+  private static final int MIN_SPARE_COUNT = 32;
 
   private final RunView files;
   private final List<SortedRows> bufferedRows;
@@ -64,24 +66,33 @@ final class RangeDeletes {
     if (loadedInterval == null || !loadedInterval.contains(row)) {
       byte[] key = row.copyRowKey();
       byte[] prefix = RangeKeys.createRowPrefix(key, 0);
-      loadRange(
+      RowRange range =
           reverse
               ? new RowRange(prefix, null, RowRange.forKey(key).upperKey(), true)
-              : new RowRange(prefix, key, null, false));
+              : new RowRange(prefix, key, null, false);
+      loadInterval(prefix, KeyInterval.from(range), row.copyOrderedKey());
     }
     return !versions.isEmpty() && row.getVersion() < getVersion(row.copyOrderedKey());
   }
 
-  /** Returns a version below which all rows of {@code range}, of one partition key, are hidden. */
-  long findCoveringVersion(RowRange range) throws IOException {
-    KeyInterval interval = KeyInterval.from(range);
-    KeyInterval loaded = loadRange(range);
-    if (!Arrays.equals(loaded.lower(), interval.lower())
-        || !Arrays.equals(loaded.upper(), interval.upper())) {
+  /** Returns a version below which all rows of {@code interval} of {@code prefix} are hidden. */
+  long findCoveringVersion(byte[] prefix, KeyInterval interval) throws IOException {
+    if (interval.isEmpty()) {
       return NO_VERSION;
     }
-    return versions.headMap(interval.getUpper()).values().stream()
-        .reduce(getVersion(interval.lower()), Math::min);
+    KeyInterval loaded = loadInterval(prefix, interval, interval.getUpper());
+    if (!loaded.encloses(interval) && isEndCovered(interval)) {
+      loaded = loadInterval(prefix, interval, interval.lower());
+    }
+    return loaded.encloses(interval)
+        ? versions.headMap(interval.getUpper()).values().stream()
+            .reduce(getVersion(interval.lower()), Math::min)
+        : NO_VERSION;
+  }
+
+  private boolean isEndCovered(KeyInterval interval) {
+    Map.Entry<byte[], Long> entry = versions.lowerEntry(interval.getUpper());
+    return entry != null && entry.getValue() != NO_VERSION;
   }
 
   private long getVersion(byte[] orderedKey) {
@@ -89,19 +100,40 @@ final class RangeDeletes {
     return entry == null ? NO_VERSION : entry.getValue();
   }
 
-  /** Loads as much of the start of {@code range} as fits, and returns that part. */
-  private KeyInterval loadRange(RowRange range) throws IOException {
+  /**
+   * Loads as much of the start of {@code requested} as fits, and returns that part. It reads the
+   * range deletes by descending upper bound, and may omit the keys below {@code requiredKey}.
+   */
+  private KeyInterval loadInterval(byte[] prefix, KeyInterval requested, byte[] requiredKey)
+      throws IOException {
     versions.clear();
-    KeyInterval interval = KeyInterval.from(range);
-    byte[] rangePrefix = RangeKeys.createRangePrefix(Objects.requireNonNull(range.prefix()), 0);
+    KeyInterval interval = requested;
+    byte[] requiredSeekKey = createSeekKey(prefix, requiredKey);
+    var range =
+        new RowRange(
+            RangeKeys.createRangePrefix(prefix, 0),
+            createSeekKey(prefix, requested.lower()),
+            null,
+            true);
     var rows =
         new MergedRows(
             files,
             bufferedRows,
             tableId,
-            List.of(KeyInterval.from(new RowRange(rangePrefix, null, null, false))),
+            List.of(KeyInterval.from(range)),
             RunView.ReadOptions.ALL_RUNS);
+    // Reading twice as many as required keeps the passes of a reverse read linear in total.
+    int spareCount = MIN_SPARE_COUNT;
     for (StoredRow row = rows.findNextRow(); row != null; row = rows.findNextRow()) {
+      byte[] key = row.copyRowKey();
+      spareCount += Arrays.compareUnsigned(key, requiredSeekKey) >= 0 ? 1 : -1;
+      if (spareCount < 0) {
+        interval =
+            interval.intersectWith(
+                KeyInterval.from(
+                    new RowRange(prefix, RangeKeys.createRowKeyAbove(key), null, false)));
+        break;
+      }
       if (row.getVersion() < endVersion) {
         addRange(interval.intersectWith(decodeInterval(row)), row.getVersion());
       }
@@ -112,6 +144,11 @@ final class RangeDeletes {
     rows.releaseBuffers();
     loadedInterval = interval;
     return interval;
+  }
+
+  private static byte[] createSeekKey(byte[] prefix, byte[] orderedKey) {
+    return RangeKeys.createSeekKey(
+        prefix, Arrays.copyOfRange(orderedKey, RowFormat.HASH_BYTES, orderedKey.length));
   }
 
   /** Returns the part of {@code interval} that the remaining entries describe. */
@@ -142,5 +179,6 @@ final class RangeDeletes {
       }
       previousVersion = raisedVersion;
     }
+    versions.remove(interval.getUpper(), previousVersion);
   }
 }

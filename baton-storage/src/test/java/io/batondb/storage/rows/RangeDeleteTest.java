@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The costs and the space of range deletes. {@link RetentionModelTest} checks the answers. */
@@ -105,6 +106,100 @@ final class RangeDeleteTest {
                 .rows()
                 .rowCount())
         .isEqualTo(100);
+  }
+
+  /** The consumer deletes each row after it has read it. The range deletes fill 300 blocks. */
+  @ParameterizedTest(name = "{0}")
+  @EnumSource
+  void readOfAQueueSkipsItsOldRangeDeletes(QueueRead read) throws IOException {
+    int deletedCount = 50_000;
+    openStore(SETTINGS).write(0, TestRows.createRows(PARCEL, 0, deletedCount + 5, 10));
+    for (int index = 1; index <= deletedCount; index++) {
+      deleteRange(StoreDriver.createKey(PARCEL, index), VERSION + index);
+    }
+    driver.checkpointStates(Map.of());
+    byte[] headKey = StoreDriver.createKey(PARCEL, deletedCount);
+    var range =
+        new RowRange(
+            StoreDriver.createPrefix(PARCEL),
+            read == QueueRead.FROM_CURSOR ? headKey : null,
+            null,
+            read == QueueRead.NEWEST);
+    var query = new RowQuery(TABLE_ID, range, 2, false);
+    // A read of the head finds no row until a search has passed the hidden ones.
+    driver.runUntil(() -> driver.readPage(0, query).rows().rowCount() == 2);
+
+    // Background work reads too, so the least of several counts is that of the look-up.
+    long minReadCount = Long.MAX_VALUE;
+    for (int count = 0; count < 20; count++) {
+      long previousCount = disk.getReadCount();
+      assertThat(driver.readPage(0, query).rows().rowCount()).isEqualTo(2);
+      minReadCount = Math.min(minReadCount, disk.getReadCount() - previousCount);
+    }
+
+    assertThat(minReadCount).isLessThanOrEqualTo(6);
+  }
+
+  enum QueueRead {
+    HEAD,
+    FROM_CURSOR,
+    NEWEST
+  }
+
+  /** Enough ranges of one partition key that reads load only some of them at a time. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void partlyLoadedRangeDeletesMatchTheModel(long seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var model = new RowModel();
+    LocalRowStore store = openStore(SETTINGS);
+    for (int step = 1; step <= 600; step++) {
+      var rows = new RowBlock.Builder();
+      RowRange range = chooseRange(random, 3000, 4, false);
+      if (!range.isEmpty()) {
+        rows.add(RangeKeys.stampKey(RangeKeys.encodeRange(range), step), null, step);
+      }
+      for (int count = 0; count < 3; count++) {
+        rows.add(chooseKey(random, random.nextInt(1000)), new byte[1], random.nextInt(1, 600));
+      }
+      var batch = new RowBatch(TABLE_ID, 4L * step, step, rows.build());
+      model.writeBatch(batch);
+      store.write(0, List.of(batch));
+      if (step % 250 == 0) {
+        driver.checkpointStates(Map.of());
+      }
+    }
+    for (int count = 0; count < 60; count++) {
+      model.checkPages(
+          driver,
+          (query, onRead) -> store.read(0, query, onRead, StoreDriver::failOnDamage),
+          new RowQuery(
+              TABLE_ID,
+              chooseRange(random, 3, random.nextBoolean() ? 3 : 500, random.nextBoolean()),
+              50,
+              false));
+    }
+  }
+
+  /** Some keys are prefixes of others, as the bounds of several columns are. */
+  private static byte[] chooseKey(SplittableRandom random, int sortKey) {
+    byte[] key = StoreDriver.createKey(PARCEL, sortKey);
+    byte[] suffix = new byte[random.nextInt(3)];
+    random.nextBytes(suffix);
+    return ByteBuffer.allocate(key.length + suffix.length).put(key).put(suffix).array();
+  }
+
+  /** Each bound is absent once in {@code unboundedPeriod} times. */
+  private static RowRange chooseRange(
+      SplittableRandom random, int unboundedPeriod, int maxWidth, boolean reverse) {
+    int start = random.nextInt(1000);
+    return new RowRange(
+        StoreDriver.createPrefix(PARCEL),
+        random.nextInt(unboundedPeriod) == 0 ? null : chooseKey(random, start),
+        random.nextInt(unboundedPeriod) == 0
+            ? null
+            : chooseKey(random, start + random.nextInt(maxWidth)),
+        reverse);
   }
 
   /** Their entries need several passes. Each range deletes two rows of three. */
