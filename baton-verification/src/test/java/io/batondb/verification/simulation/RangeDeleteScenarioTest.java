@@ -109,6 +109,8 @@ final class RangeDeleteScenarioTest extends RetentionFixture {
     }
     faults.stop();
     workloads.forEach(workload -> simulation.runUntil("the workload was idle", workload::isIdle));
+    // A request that the faults have delayed may not have begun its role change yet.
+    simulation.runUntil("the last switchover was answered", switchover::isDone);
     simulation.runUntil(
         "the role change had ended", () -> simulation.getPair().getRoles().transition() == null);
 
