@@ -93,11 +93,17 @@ class ReleaseIT {
   }
 
   @Test
-  void journalThatTheManualLinksToIsIncluded() {
-    assertThat(release.home().resolve("docs/security.md"))
-        .content()
-        .contains("](../journal/security.md)");
-    assertThat(release.home().resolve("journal/security.md")).isRegularFile();
+  void noLinkOfTheManualOrTheJournalIsDead() throws IOException {
+    try (Stream<Path> files = Files.walk(release.home())) {
+      List<Path> pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+      assertThat(pages)
+          .contains(
+              release.home().resolve("docs/security.md"),
+              release.home().resolve("journal/security.md"));
+      assertThat(
+              pages.stream().flatMap(page -> MarkdownPage.readPage(page).listDeadLinks().stream()))
+          .isEmpty();
+    }
   }
 
   @Test
