@@ -26,4 +26,3 @@ together brought that to 6.4 s; they were not timed separately.
 1. Measure the delay at peak load, and what polling costs the Active's owner threads with many consumers.
 2. The feed is checked against the applied rows in its own scenarios, not by the history checker in every random simulation.
 3. Save the retention's samples in the checkpoint, so that a restart does not keep the log for twice as long.
-4. Let `table set-change-retention` add a feed to an existing table.

@@ -91,7 +91,6 @@ public final class ChangeRead {
       Router router, ClientCore core, String table, ChangeOptions options, Settings settings) {
     return core.resolveTable(table, List.of())
         .thenCompose(handle -> {
-          handle.table().requireChangeFeed();
           var read =
               new ChangeRead(
                   router,

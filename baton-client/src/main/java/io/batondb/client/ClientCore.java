@@ -405,6 +405,23 @@ public final class ClientCore {
                 table, new AdminRequest.SetTtl(found.id(), ttlMicros, column), deadlineNanos));
   }
 
+  /** Completes once the feed has every later write. A null {@code retention} removes the feed. */
+  public CompletableFuture<Table> setChangeRetention(String table, @Nullable Duration retention) {
+    long deadlineNanos = router.computeDeadline(timeout);
+    Long retentionMillis = retention == null ? null : retention.toMillis();
+    return fetchTable(table, deadlineNanos)
+        .thenCompose(found ->
+            callForTable(
+                table,
+                new AdminRequest.SetChangeRetention(found.id(), retentionMillis),
+                deadlineNanos))
+        .thenCompose(changed -> {
+          var started = new CompletableFuture<Table>();
+          router.getScheduler().schedule(Table.FEED_START_WAIT, () -> started.complete(changed));
+          return started;
+        });
+  }
+
   /** Restores the latest dropped {@code table} as {@code newName}. */
   public CompletableFuture<Table> undropTable(String table, String newName) {
     long deadlineNanos = router.computeDeadline(timeout);

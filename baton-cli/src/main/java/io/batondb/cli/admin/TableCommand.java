@@ -226,6 +226,22 @@ public final class TableCommand {
     }
   }
 
+  @Command(
+      name = "set-change-retention",
+      description = "Adds, changes or removes the table's change feed. A new one begins now.")
+  void setChangeRetention(
+      @Parameters(index = "0", paramLabel = "TABLE") String name,
+      @Parameters(index = "1", paramLabel = "DURATION|none") String text,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    Duration retention =
+        text.equals("none") ? null : output.parseUsage(() -> DurationFormat.parse(text));
+    try (PairSession session = connection.openSession()) {
+      printTable(session.call(client -> client.setChangeRetention(name, retention)), output);
+    }
+  }
+
   /** The arguments of a command that removes a table. */
   static final class ConfirmedName {
     @Parameters(paramLabel = "TABLE")

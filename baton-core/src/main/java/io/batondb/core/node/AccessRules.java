@@ -103,6 +103,7 @@ final class AccessRules {
           AdminRequest.AddColumn _,
           AdminRequest.DropTable _,
           AdminRequest.SetTtl _,
+          AdminRequest.SetChangeRetention _,
           AdminRequest.CreateKeyspace _,
           AdminRequest.DropKeyspace _,
           AdminRequest.PurgeTable _,

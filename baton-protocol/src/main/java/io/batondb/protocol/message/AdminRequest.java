@@ -139,6 +139,13 @@ public sealed interface AdminRequest extends Message {
   record SetTtl(int tableId, @Nullable Long ttlMicros, @Nullable String column) implements Change {}
 
   /**
+   * Adds, changes or removes a table's change feed. Returns the catalog.
+   *
+   * @param retentionMillis null for no feed
+   */
+  record SetChangeRetention(int tableId, @Nullable Long retentionMillis) implements Change {}
+
+  /**
    * Returns an {@link ActionsResponse} with at most {@code limit} actions. Needs the role store.
    */
   record GetActions(int limit) implements Query {}

@@ -166,6 +166,7 @@ final class ClientFormats {
         .addJson(85, AdminRequest.Attributed.class)
         .addJson(84, AdminRequest.PurgeTable.class)
         .addJson(69, AdminRequest.SetTtl.class)
+        .addJson(430, AdminRequest.SetChangeRetention.class)
         .addJson(390, AdminRequest.CreateKeyspace.class)
         .addJson(391, AdminRequest.DropKeyspace.class)
         .addJson(392, CqlNotice.class)

@@ -108,6 +108,22 @@ abstract class ChangeFeedCases {
   }
 
   @Test
+  void commandAddsAFeedToATableWithRows() throws Exception {
+    String plain = table + "_later";
+    runCommand("table create " + plain + " --columns parcel:text --partition-key parcel")
+        .requireStatus(ExitStatus.OK);
+    client.put(plain, Map.of("parcel", "before"));
+    assertThat(runCommand("table set-change-retention " + plain + " 10ms").err())
+        .contains("changeRetention=");
+
+    runCommand("table set-change-retention " + plain + " 1h").requireStatus(ExitStatus.OK);
+    client.put(plain, Map.of("parcel", "after"));
+
+    TestPair.waitUntil(() -> !runCommand("changes " + plain).out().isEmpty());
+    assertThat(runCommand("changes " + plain).out()).contains("after").hasLineCount(1);
+  }
+
+  @Test
   void copyOfSeveralPagesHasEveryRowOnce() {
     int rowCount = 60_000;
     for (int start = 0; start < rowCount; start += 5000) {

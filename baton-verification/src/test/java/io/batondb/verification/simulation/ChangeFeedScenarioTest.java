@@ -90,7 +90,8 @@ final class ChangeFeedScenarioTest {
     startSimulation(new EventQueue(seed), settings, retention);
   }
 
-  private void startSimulation(EventQueue queue, DeploymentSettings settings, Duration retention) {
+  private void startSimulation(
+      EventQueue queue, DeploymentSettings settings, @Nullable Duration retention) {
     events = queue;
     simulation = new Simulation(events, settings);
     timeline = new RowTimeline(simulation.getPair());
@@ -248,6 +249,40 @@ final class ChangeFeedScenarioTest {
                     .filter(change -> change.version() > retainedMicros - 2_000_000)
                     .toList()));
     assertCopy(new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
+  }
+
+  /** The log is truncated several times a second until the feed is added. */
+  @SeededTest
+  void feedThatIsAddedAndThenExtendedHasEveryChangeSinceItsCommand(long seed) {
+    startSimulation(
+        seed,
+        DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofMillis(300))),
+        null);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT))
+        .hasMessageContaining("no change feed");
+    List<String> earlierChanges = timeline.listChanges(tableId);
+
+    simulation.awaitResult(client.setChangeRetention(TABLE, Duration.ofSeconds(10)));
+    List<String> optionalChanges = timeline.listChanges(tableId);
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.awaitResult(client.setChangeRetention(TABLE, DAY));
+    simulation.awaitResult(client.createTable(TABLE, RowKey.SCHEMA));
+    Scenario.completeSwitchover(simulation);
+    simulation.runFor(Duration.ofSeconds(30));
+    stopWrites();
+
+    List<String> allChanges = timeline.listChanges(tableId);
+    assertThat(describeChanges(new Consumer(ChangeOptions.DEFAULT).awaitChanges()))
+        .containsAll(
+            allChanges.stream().filter(change -> !optionalChanges.contains(change)).toList())
+        .isSubsetOf(allChanges)
+        .doesNotContainAnyElementsOf(earlierChanges);
+    assertCopy(new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
+
+    simulation.awaitResult(client.setChangeRetention(TABLE, null));
+    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT))
+        .hasMessageContaining("no change feed");
   }
 
   @SeededTest

@@ -46,6 +46,7 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
           "table drop",
           "table purge",
           "table set-ttl",
+          "table set-change-retention",
           "table undrop",
           "upgrade finalize");
 
@@ -76,6 +77,14 @@ record ActionFactory(long timeMillis, @Nullable String certificate) {
                   + (set.ttlMicros() == null
                       ? "none"
                       : DurationFormat.format(Duration.of(set.ttlMicros(), ChronoUnit.MICROS))));
+      case AdminRequest.SetChangeRetention set ->
+          createAction(
+              "table set-change-retention",
+              tableName,
+              "changeRetention="
+                  + (set.retentionMillis() == null
+                      ? "none"
+                      : DurationFormat.format(Duration.ofMillis(set.retentionMillis()))));
       case AdminRequest.UndropTable undrop ->
           createAction("table undrop", undrop.name(), "tableId=" + undrop.tableId());
       case AdminRequest.SetBackup(BackupSettings settings) when settings != null ->

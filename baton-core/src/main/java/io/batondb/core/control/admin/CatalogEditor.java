@@ -104,11 +104,7 @@ final class CatalogEditor {
     var table = new Table(nextTableId, name, new RowCodec(schema).getSchema(), epoch);
     Table existing = liveTablesByName.get(name);
     if (existing != null) {
-      // An application that creates its tables at start must survive a change of their time to
-      // live.
-      if (existing.ttlChanges() == null
-          ? !existing.schema().equals(schema)
-          : !existing.schema().withoutTtl().equals(schema.withoutTtl())) {
+      if (!existing.matchesSchema(schema)) {
         throw BatonException.conflict(
             "table=%s exists with another schema: %s", name, existing.schema().describe());
       }
@@ -205,6 +201,15 @@ final class CatalogEditor {
                 ? new TtlChanges(Objects.requireNonNull(ttlMicros), column, List.of())
                 : changes.appendStep(previousUntilMicros, ttlMicros),
             getNextVersion()));
+  }
+
+  void setChangeRetention(int tableId, @Nullable Long retentionMillis, long nowMillis) {
+    Table table = getLiveTable(tableId);
+    Duration retention = retentionMillis == null ? null : Duration.ofMillis(retentionMillis);
+    Table next = table.withChangeRetention(retention, nowMillis, getNextVersion());
+    if (!new RowCodec(next.schema()).getSchema().equals(table.schema())) {
+      putTable(next);
+    }
   }
 
   /** Hides a live table, whose rows stay until {@code drop} says. */

@@ -149,6 +149,7 @@ final class ChangeGuard {
       case AdminRequest.DropTable drop -> "table/" + getTableName(batch, drop.tableId());
       case AdminRequest.PurgeTable purge -> "table/" + getTableName(batch, purge.tableId());
       case AdminRequest.SetTtl set -> "table/" + getTableName(batch, set.tableId());
+      case AdminRequest.SetChangeRetention set -> "table/" + getTableName(batch, set.tableId());
       case AdminRequest.UndropTable undrop -> "table/" + getTableName(batch, undrop.tableId());
       case AdminRequest.FinishRestore finish -> "table/" + finish.name();
       case AdminRequest.CreateKeyspace create -> "keyspace/" + create.name();

@@ -81,6 +81,14 @@ final class ChangeRequest {
                       set.ttlMicros(),
                       set.column(),
                       context.clock().requireTimeMicros() + TTL_OVERLAP_MICROS));
+      case AdminRequest.SetChangeRetention set ->
+          changeCatalog(
+              responder,
+              (editor, _) ->
+                  editor.setChangeRetention(
+                      set.tableId(),
+                      set.retentionMillis(),
+                      context.clock().requireTimeMicros() / 1000));
       case AdminRequest.UndropTable undrop ->
           changeCatalog(
               responder, (editor, _) -> editor.undropTable(undrop.tableId(), undrop.name()));

@@ -188,9 +188,7 @@ public final class ReplicaFeed {
    */
   private void readOldest(
       Table table, FeedPosition position, long endPosition, int maxBytes, Consumer<Read> onRead) {
-    long startMillis =
-        log.getHead().timeMillis()
-            - Objects.requireNonNull(table.schema().changeRetention()).toMillis();
+    long startMillis = table.computeOldestChangeMillis(log.getHead().timeMillis());
     long firstRowPosition = log.getState().getFirstPosition(table.id());
     long neededPosition =
         Math.max(
