@@ -1,7 +1,7 @@
 # The slice, against 4a102f6
 
 **Problem.** Failure detection, hedged requests, the early commit and the CPU changes were each measured alone. These runs measure their sum, 01db651,
-against the release 4a102f6. [Sizing](../docs/sizing.md#one-slice-of-the-full-load) has the method and the targets.
+against the release 4a102f6. [Sizing](sizing-runs.md#one-slice-of-the-full-load) has the method and the targets.
 
 All 17 runs are below; none was discarded. None lost or failed a write, or gave a wrong read. Switchovers without faults, steady load and overload ran on one
 set of machines, and the injected faults on a second set at the same time. Times are in ms. `a (b)` is the longest wait on the worst client machine, and on the
@@ -101,7 +101,7 @@ The echo control had a p99 of 421 to 999, and a maximum of 2,623.
 | SIGKILL on the new Active, at the fence | 761 | 1,999 (1,817) |
 
 The waits of several seconds were `network` or `no_response` on servers without an injected fault. Four servers retransmitted 24,000 to 35,000 segments each. During the
-6,636, one server led 61 or more of the 64 partitions, which probably exceeds [its packet limit](../docs/sizing.md#the-machines-packet-limit).
+6,636, one server led 61 or more of the 64 partitions, which probably exceeds [its packet limit](sizing-runs.md#the-machines-packet-limit).
 
 ## Reconnect storm
 

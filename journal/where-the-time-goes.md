@@ -20,7 +20,7 @@ fenced after the load had ended. Switchover rows are the median of the other eig
 | The 40 new Active servers learn of the promotion, from the fence | 111 ms: the two above, and one round trip of the role store | 759 ms (1,312) | 779 ms (1,340) | 810 ms (1,389) | Waiting for the last partition's fence and drain. The role store's commit took 104 ms. | No tail of its own: 31 ms. |
 | The 40 client machines have every write that was due in the pause or the next 0.5 s | 149 ms: the above, a commit and the way back | 3.4 s (6.7) | 4.0 s (7.3) | 4.8 s (8.6) | Of the median client machine's 4 cores, over the run: 36% computing, 35% in the kernel and the tunnel, 8% withheld, 21% idle. The servers needed 787 ms for the writes that they held. | Retransmissions, 380 a second on each client machine. Such writes wait as long without a switchover. |
 
-**The machines mostly wait, for one thread.** Every packet passes a user-space tunnel with one thread, which [saturates at 85,000 packets/s](../docs/sizing.md#the-machines-packet-limit).
+**The machines mostly wait, for one thread.** Every packet passes a user-space tunnel with one thread, which [saturates at 85,000 packets/s](sizing-runs.md#the-machines-packet-limit).
 Of the writes above 100 ms, 74% spent most of their time between the client and the server, 17% waiting for a follower, 5% in the generator and 4% for the owner thread.
 A server's count of slow writes correlates with its retransmissions (0.87) and its tunnel's load (0.78), and not with the cores that its host withheld (0.07).
 
