@@ -16,13 +16,12 @@ from pathlib import Path
 PAIR, SOURCE = "orders", "depot"
 CLUSTERS = ("east", "west", "third")
 ZONE_COUNT = 3
-SEED_COUNT = 3
 CLIENTS_PER_HOST = 100
 # The full load is that of 40 servers per cluster.
 RATES_PER_SERVER = {"--rate": 15_000, "--read-rate": 1_500, "--bulk-rate": 5_000, "--inbound-rate": 2_500}
 RATE_OPTIONS_BY_ROLE = {"client": ("--rate", "--read-rate"), "loader": ("--bulk-rate", "--inbound-rate")}
 # One heap holds 100 clients, and G1 would pause them all about once a second. See journal/request-path-cost.md.
-CLIENT_JAVA_OPTIONS = "-XX:+UseShenandoahGC -Xms2g -Xmx2g -XX:+AlwaysPreTouch"
+CLIENT_JAVA_OPTIONS = "-XX:+UseShenandoahGC -Xms4g -Xmx4g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages"
 
 
 class Deployment:
@@ -86,7 +85,8 @@ def configure(deployment: Deployment, options: argparse.Namespace) -> None:
             servers.append(deployment.describe_addresses(host) | {"cluster": cluster, "zone": f"zone-{deployment.get_index(host) % ZONE_COUNT}"})
         deployment.write_config(pair, "operator", {"name": pair, "active": clusters[0], "partitionCount": partition_count,
                                                    "roleStore": role_store, "servers": servers})
-        seeds = [deployment.get_address(host) for cluster in clusters for host in deployment.list_hosts(cluster)[:SEED_COUNT]]
+        # A client dials all of a few seeds, but only three of many.
+        seeds = [deployment.get_address(host) for host in deployment.list_hosts(*clusters)]
         deployment.write_config(client_file, "operator", {"seeds": seeds})
 
 

@@ -68,6 +68,9 @@ final class GatewayTable {
   private @Nullable GatewayLink current;
   private long moveCount;
 
+  /** All partitions share it, instead of a copy each. */
+  private @Nullable Route lastRoute;
+
   private long probeTimeoutNanos = MIN_PROBE_TIMEOUT_NANOS;
   private long probeTimeoutResetNanos;
   private boolean probeScheduled;
@@ -282,9 +285,18 @@ final class GatewayTable {
               .findFirst()
               .orElse(link);
     }
-    return link == null
-        ? null
-        : Route.throughGateway(link.connection, roles, moveCount, readCluster);
+    if (link == null) {
+      return null;
+    }
+    if (lastRoute == null
+        || !lastRoute.connection().equals(link.connection)
+        || lastRoute.sessionCount() != link.connection.getSessionCount()
+        || lastRoute.roles().version() != roles.version()
+        || lastRoute.term() != moveCount
+        || !Objects.equals(lastRoute.readCluster(), readCluster)) {
+      lastRoute = Route.throughGateway(link.connection, roles, moveCount, readCluster);
+    }
+    return lastRoute;
   }
 
   private @Nullable GatewayLink findLeaderLink(int partition) {

@@ -42,6 +42,8 @@ public final class Router {
   private final OperationSet operations;
   private final PairConnections connections;
   private final BulkRamp bulkRamp;
+  private long writeDestinationVersion = -1;
+  private @Nullable Destination writeDestination;
 
   /** Creates a router that follows the Active. {@code seeds} are {@code host:port} addresses. */
   public Router(List<String> seeds, Scheduler scheduler, Transport transport) {
@@ -331,7 +333,11 @@ public final class Router {
     if (view == null) {
       return null;
     }
-    Destination destination = rules.findWriteDestination(view.roles());
+    if (writeDestinationVersion != view.roles().version()) {
+      writeDestinationVersion = view.roles().version();
+      writeDestination = rules.findWriteDestination(view.roles());
+    }
+    Destination destination = writeDestination;
     if (destination == null) {
       return null;
     }

@@ -19,9 +19,7 @@ import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.CatalogDelta;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -78,14 +76,13 @@ final class ServerConnection implements ConnectionListener {
   private final Host host;
   private final Backoff reconnectBackoff;
   private final StallDetector stallDetector;
-  private final Map<Long, Consumer<Message>> attempts = new LinkedHashMap<>();
+  private final OpenRequests attempts = new OpenRequests();
   private List<ServerConnection> clusterConnections = List.of();
   private @Nullable Connection connection;
   private @Nullable RemoteLease lease;
   private boolean established;
   private boolean closed;
   private int sessionCount;
-  private long nextRequestId;
   private long dialNanos;
   private long roundTripNanos = Long.MAX_VALUE;
   private long minLatencyNanos = Long.MAX_VALUE;
@@ -277,8 +274,7 @@ final class ServerConnection implements ConnectionListener {
     if (attempts.isEmpty()) {
       unresponsiveTicks = 0;
     }
-    attempts.put(++nextRequestId, onResponse);
-    connection.send(new Envelope(nextRequestId, request));
+    connection.send(new Envelope(attempts.addRequest(onResponse), request));
   }
 
   /** Must be called every {@link #TICK_INTERVAL}. */
@@ -381,7 +377,7 @@ final class ServerConnection implements ConnectionListener {
     if (envelope.body() instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN) {
       requestRedial();
     }
-    Consumer<Message> attempt = attempts.remove(envelope.requestId());
+    Consumer<Message> attempt = attempts.removeRequest(envelope.requestId());
     if (attempt != null) {
       attempt.accept(envelope.body());
     }
@@ -434,8 +430,7 @@ final class ServerConnection implements ConnectionListener {
       reconnectBackoff.scheduleRetry(this::connect);
     }
     host.onDisconnect();
-    List<Consumer<Message>> lostAttempts = List.copyOf(attempts.values());
-    attempts.clear();
+    List<Consumer<Message>> lostAttempts = attempts.removeAllRequests();
     var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem());
     lostAttempts.forEach(attempt -> attempt.accept(failure));
     if (wasEstablished) {

@@ -30,6 +30,10 @@ public final class WriteTracer {
   private final Consumer<SlowWrite> listener;
   private long dispatchDelayNanos;
 
+  // Under overload every write is slow, and all of a client's go through the same gateway.
+  private @Nullable Route namedRoute;
+  private @Nullable String routeName;
+
   /** {@code stalls} observes the router's event loop. */
   public WriteTracer(
       Router router, LoopStallClock stalls, Duration threshold, Consumer<SlowWrite> listener) {
@@ -137,9 +141,12 @@ public final class WriteTracer {
         times == null || !route.gateway() ? null : topology.findServer(times.leaderId());
     String server = leader == null ? firstHop : leader.name();
     // A gateway redirects a write to the target of a switchover without its client.
-    boolean promoted = leader != null && !leader.cluster().equals(route.roles().getOwner());
+    boolean promoted =
+        leader != null
+            && Objects.requireNonNull(times).heldMicros() > 0
+            && !leader.cluster().equals(route.roles().getOwner());
     if (times != null) {
-      ServerInfo follower = topology.findServer(times.followerId());
+      ServerInfo follower = times.followerId() == 0 ? null : topology.findServer(times.followerId());
       stages.addTime(WriteStage.SERVER_BUSY, server, times.busyMicros());
       stages.addTime(
           route.awaitsPromotion() || promoted ? WriteStage.ROLE_CHANGE : WriteStage.HELD,
@@ -169,24 +176,30 @@ public final class WriteTracer {
     if (route == null || view == null) {
       return null;
     }
-    String address = route.connection().getAddress();
-    for (ServerInfo server : view.topology().servers()) {
-      if (server.address().equals(address)) {
-        return server.name();
+    if (namedRoute == null || !namedRoute.connection().equals(route.connection())) {
+      namedRoute = route;
+      routeName = route.connection().getAddress();
+      for (ServerInfo server : view.topology().servers()) {
+        if (server.address().equals(route.connection().getAddress())) {
+          routeName = server.name();
+        }
       }
     }
-    return address;
+    return routeName;
   }
 
   /**
    * Divides a period among stages. It has one element per stage and server, which bounds its size.
    */
   private static final class StageList {
+    private static final int USUAL_STAGE_COUNT = 8;
+
     final List<StageTime> times;
     long remainingMicros;
 
     StageList(List<StageTime> earlierTimes, long periodNanos) {
-      times = new ArrayList<>(earlierTimes);
+      times = new ArrayList<>(earlierTimes.size() + USUAL_STAGE_COUNT);
+      times.addAll(earlierTimes);
       remainingMicros = periodNanos / 1000;
     }
 

@@ -1,5 +1,7 @@
 package io.batondb.protocol;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,14 +15,21 @@ import org.jspecify.annotations.Nullable;
  */
 public record SlowWrite(int partition, @Nullable ErrorCode error, List<StageTime> stages) {
   private static final Comparator<StageTime> LONGEST_FIRST =
-      Comparator.comparingLong(StageTime::micros).reversed();
+      (first, second) -> Long.compare(second.micros(), first.micros());
 
   public SlowWrite {
-    stages = stages.stream().sorted(LONGEST_FIRST).toList();
+    // Under overload, every write has a report.
+    StageTime[] sorted = stages.toArray(new StageTime[0]);
+    Arrays.sort(sorted, LONGEST_FIRST);
+    stages = Collections.unmodifiableList(Arrays.asList(sorted));
   }
 
   public long sumMicros() {
-    return stages.stream().mapToLong(StageTime::micros).sum();
+    long micros = 0;
+    for (int index = 0; index < stages.size(); index++) {
+      micros += stages.get(index).micros();
+    }
+    return micros;
   }
 
   /** Lists the stages that took at least 2% of the time. */

@@ -6,6 +6,7 @@ import io.batondb.protocol.WriteStage;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,20 +18,31 @@ import org.jspecify.annotations.Nullable;
 final class SlowWriteCollector {
   private static final long THRESHOLD_NANOS = SlowWrites.THRESHOLD.toNanos();
   private static final int UNKNOWN_PARTITION = -1;
+  private static final int USUAL_STAGE_COUNT = 10;
 
   private record Candidate(long offsetNanos, double latencyMillis, SlowWrite write) {}
 
+  private static final class Counter {
+    long writeCount;
+    long maxLatencyMicros;
+  }
+
   private final String process;
   private final Map<Long, Candidate> slowestBySlot = new HashMap<>();
-  private final Map<Object, SlowWrites.Cause> causes = new HashMap<>();
-  private SlowWrites.Generator generator;
+
+  /** By the longest stage of a write, and its server. */
+  private final Map<WriteStage, Map<@Nullable String, Counter>> counters =
+      new EnumMap<>(WriteStage.class);
+
+  private long maxLatencyMicros;
+  private long maxOwnDelayMicros;
+  private long maxOtherDelayMicros;
   private SlowWrites collected = SlowWrites.EMPTY;
   private Instant measurementStart = Instant.EPOCH;
   private @Nullable SlowWrite reportedWrite;
 
   SlowWriteCollector(String process) {
     this.process = process;
-    generator = new SlowWrites.Generator(process, 0, 0, 0);
   }
 
   void setMeasurementStart(Instant start) {
@@ -49,7 +61,7 @@ final class SlowWriteCollector {
     if (offsetNanos < 0 || latencyNanos < THRESHOLD_NANOS) {
       return;
     }
-    var stages = new ArrayList<StageTime>();
+    List<StageTime> stages = new ArrayList<>(USUAL_STAGE_COUNT);
     long busyMicros = starvedNanos / 1000;
     long queueMicros = blockedNanos / 1000;
     if (report == null) {
@@ -57,7 +69,8 @@ final class SlowWriteCollector {
       // time.
       addStage(stages, WriteStage.NETWORK, latencyNanos / 1000 - busyMicros - queueMicros);
     } else {
-      for (StageTime time : report.stages()) {
+      for (int index = 0; index < report.stages().size(); index++) {
+        StageTime time = report.stages().get(index);
         switch (time.stage()) {
           case CLIENT_BUSY -> busyMicros += time.micros();
           case CLIENT_QUEUE -> queueMicros += time.micros();
@@ -70,11 +83,20 @@ final class SlowWriteCollector {
     }
     addStage(stages, WriteStage.CLIENT_BUSY, busyMicros);
     addStage(stages, WriteStage.CLIENT_QUEUE, queueMicros);
-    SlowWrite write =
-        report == null
-            ? new SlowWrite(UNKNOWN_PARTITION, null, stages)
-            : new SlowWrite(report.partition(), report.error(), stages);
-    addCandidate(new Candidate(offsetNanos, toMillis(latencyNanos / 1000), write), busyMicros);
+    long latencyMicros = latencyNanos / 1000;
+    countWrite(stages, latencyMicros, busyMicros);
+    long slot = offsetNanos / Measurement.SLOT_NANOS;
+    Candidate slowest = slowestBySlot.get(slot);
+    if (slowest == null || slowest.latencyMillis() < toMillis(latencyMicros)) {
+      SlowWrite write =
+          report == null
+              ? new SlowWrite(UNKNOWN_PARTITION, null, stages)
+              : new SlowWrite(report.partition(), report.error(), stages);
+      slowestBySlot.put(slot, new Candidate(offsetNanos, toMillis(latencyMicros), write));
+    }
+    if (slowestBySlot.size() > SlowWrites.MAX_SAMPLE_COUNT) {
+      collectResult();
+    }
   }
 
   private static void addStage(List<StageTime> stages, WriteStage stage, long micros) {
@@ -87,35 +109,45 @@ final class SlowWriteCollector {
     return micros / 1e3;
   }
 
-  private void addCandidate(Candidate candidate, long busyMicros) {
-    double millis = candidate.latencyMillis();
-    StageTime longest = candidate.write().stages().getFirst();
-    var cause = new SlowWrites.Cause(longest.stage(), longest.server(), 1, millis);
-    causes.merge(cause.createKey(), cause, SlowWrites.Cause::merge);
-    generator =
-        generator.merge(
-            new SlowWrites.Generator(
-                process,
-                millis,
-                toMillis(busyMicros),
-                toMillis(candidate.write().sumMicros() - busyMicros)));
-    slowestBySlot.merge(
-        candidate.offsetNanos() / Measurement.SLOT_NANOS,
-        candidate,
-        (first, second) -> first.latencyMillis() >= second.latencyMillis() ? first : second);
-    if (slowestBySlot.size() > SlowWrites.MAX_SAMPLE_COUNT) {
-      collectResult();
+  /** A starved generator has only slow writes, so this allocates nothing for a known cause. */
+  private void countWrite(List<StageTime> stages, long latencyMicros, long busyMicros) {
+    StageTime longest = stages.getFirst();
+    long totalMicros = 0;
+    for (int index = 0; index < stages.size(); index++) {
+      StageTime time = stages.get(index);
+      totalMicros += time.micros();
+      longest = time.micros() > longest.micros() ? time : longest;
     }
+    Counter counter =
+        counters
+            .computeIfAbsent(longest.stage(), _ -> new HashMap<>())
+            .computeIfAbsent(longest.server(), _ -> new Counter());
+    counter.writeCount++;
+    counter.maxLatencyMicros = Math.max(counter.maxLatencyMicros, latencyMicros);
+    maxLatencyMicros = Math.max(maxLatencyMicros, latencyMicros);
+    maxOwnDelayMicros = Math.max(maxOwnDelayMicros, busyMicros);
+    maxOtherDelayMicros = Math.max(maxOtherDelayMicros, totalMicros - busyMicros);
   }
 
   /** Returns all slow writes so far. */
   SlowWrites collectResult() {
     List<SlowWrites.Sample> samples =
         slowestBySlot.values().stream().map(this::createSample).toList();
-    collected =
-        collected.merge(new SlowWrites(samples, List.copyOf(causes.values()), List.of(generator)));
+    var causes = new ArrayList<SlowWrites.Cause>();
+    counters.forEach((stage, countersByServer) ->
+        countersByServer.forEach((server, counter) ->
+            causes.add(
+                new SlowWrites.Cause(
+                    stage, server, counter.writeCount, toMillis(counter.maxLatencyMicros)))));
+    var generator =
+        new SlowWrites.Generator(
+            process,
+            toMillis(maxLatencyMicros),
+            toMillis(maxOwnDelayMicros),
+            toMillis(maxOtherDelayMicros));
+    collected = collected.merge(new SlowWrites(samples, causes, List.of(generator)));
     slowestBySlot.clear();
-    causes.clear();
+    counters.clear();
     return collected;
   }
 

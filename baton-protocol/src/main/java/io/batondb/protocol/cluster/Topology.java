@@ -90,6 +90,10 @@ public record Topology(
   }
 
   public @Nullable ServerInfo findServer(int serverId) {
+    // The ids are consecutive until a server is removed.
+    if (serverId > 0 && serverId <= servers.size() && servers.get(serverId - 1).id() == serverId) {
+      return servers.get(serverId - 1);
+    }
     return servers.stream().filter(server -> server.id() == serverId).findFirst().orElse(null);
   }
 
