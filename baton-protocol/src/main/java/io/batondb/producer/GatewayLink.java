@@ -30,7 +30,8 @@ final class GatewayLink {
 
   private final Scheduler scheduler;
   private final ServerConnection.Host host;
-  private GatewayStatus status = new GatewayStatus(0, 1, GatewayStatus.ALL_CLIENTS_PERCENT, true);
+  private GatewayStatus status =
+      new GatewayStatus(0, 1, GatewayStatus.ALL_CLIENTS_PERCENT, true, false);
   private @Nullable Session session;
   private boolean hasClosed;
 
@@ -103,7 +104,7 @@ final class GatewayLink {
         ? scheduler.getNanoTime()
             - probeSentNanos
             - connection.getMinLatencyNanos()
-            - 2 * getFlushIntervalNanos()
+            - 2000L * status.flushIntervalMicros()
         : 0;
   }
 
@@ -126,7 +127,7 @@ final class GatewayLink {
   }
 
   private long getFlushIntervalNanos() {
-    return status.flushIntervalMicros() * 1000L;
+    return status.flushIntervalMicros() * 1000L / (status.fenceExpected() ? 2 : 1);
   }
 
   /** One socket. */

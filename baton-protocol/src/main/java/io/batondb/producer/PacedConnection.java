@@ -105,7 +105,8 @@ public class PacedConnection implements Connection {
     return true;
   }
 
-  private void flushBatch() {
+  /** Passes the waiting messages on within this call. */
+  protected final void flushBatch() {
     cancelTimer();
     if (batch.isEmpty()) {
       return;

@@ -1,6 +1,7 @@
 package io.batondb.producer;
 
 import io.batondb.protocol.Message;
+import io.batondb.protocol.message.FenceNotice;
 import io.batondb.protocol.message.ForwardingNotice;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
@@ -11,12 +12,27 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Dials a gateway's connections to servers, whose flushes one {@link SendPacer} limits. */
-public record PacedTransport(Transport transport, Scheduler scheduler, SendPacer pacer)
+/**
+ * Dials a gateway's connections to servers, whose flushes one {@link SendPacer} limits.
+ *
+ * @param onFenceNotice runs for each {@link FenceNotice}
+ */
+public record PacedTransport(
+    Transport transport, Scheduler scheduler, SendPacer pacer, Runnable onFenceNotice)
     implements Transport {
   @Override
   public Connection connect(String address, Lane lane, ConnectionListener listener) {
-    var adapter = new ListenerAdapter(listener);
+    var adapter =
+        new ListenerAdapter(listener) {
+          @Override
+          public void onMessage(Connection connection, Message message) {
+            if (message instanceof FenceNotice) {
+              onFenceNotice.run();
+            } else {
+              super.onMessage(connection, message);
+            }
+          }
+        };
     Connection socket = transport.connect(address, lane, adapter);
     socket.send(new ForwardingNotice());
     return adapter.setSource(
@@ -35,7 +51,7 @@ public record PacedTransport(Transport transport, Scheduler scheduler, SendPacer
   }
 
   /** Names the wrapper of a connection as the source of that connection's events. */
-  static final class ListenerAdapter implements ConnectionListener {
+  static class ListenerAdapter implements ConnectionListener {
     private final ConnectionListener listener;
     private @Nullable Connection source;
 

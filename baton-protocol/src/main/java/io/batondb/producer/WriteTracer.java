@@ -146,7 +146,8 @@ public final class WriteTracer {
             && Objects.requireNonNull(times).heldMicros() > 0
             && !leader.cluster().equals(route.roles().getOwner());
     if (times != null) {
-      ServerInfo follower = times.followerId() == 0 ? null : topology.findServer(times.followerId());
+      ServerInfo follower =
+          times.followerId() == 0 ? null : topology.findServer(times.followerId());
       stages.addTime(WriteStage.SERVER_BUSY, server, times.busyMicros());
       stages.addTime(
           route.awaitsPromotion() || promoted ? WriteStage.ROLE_CHANGE : WriteStage.HELD,

@@ -5,9 +5,13 @@ import io.batondb.producer.SendPacer;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.FenceNotice;
+import io.batondb.protocol.message.ServerTimes;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Urgency;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,9 +20,16 @@ import java.util.Map;
  * nearly every response would have a packet of its own. See journal/response-pacing.md.
  */
 final class ForwardingSessions {
+  /** The answer to a held write is not delayed if its age is this near to the greatest. */
+  private static final long OLDEST_WRITE_MARGIN_MICROS = 25_000;
+
+  private static final long MAX_AGE_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Scheduler scheduler;
   private final SendPacer pacer;
   private final Map<Connection, Session> sessions = new HashMap<>();
+  private long maxAgeMicros;
+  private long maxAgeExpiryNanos = Long.MIN_VALUE;
 
   ForwardingSessions(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -45,6 +56,7 @@ final class ForwardingSessions {
     if (message instanceof Envelope) {
       session.unansweredCount++;
       pacer.countRequest(session);
+      session.announceFence(scheduler.getUrgency() == Urgency.CRITICAL);
     }
     return session;
   }
@@ -56,20 +68,39 @@ final class ForwardingSessions {
   }
 
   /**
-   * The writes that have waited for a promotion get half the interval. Without any, their packets
-   * would exceed the congestion window of an idle connection between the sites, and wait a round
-   * trip.
+   * Returns whether {@code response} answers one of the held writes that have waited longest. While
+   * the owner thread works off a backlog, a timer would run 15 to 50 ms late. The others stay
+   * paced, or their packets would exceed the congestion window between the sites.
    */
-  private long getIntervalNanos() {
-    return pacer.getIntervalNanos() / (scheduler.getUrgency() == Urgency.CRITICAL ? 2 : 1);
+  private boolean isAmongOldest(Message response) {
+    ServerTimes times = response instanceof WriteResponse write ? write.times() : null;
+    if (times == null || times.heldMicros() == 0) {
+      return false;
+    }
+    long ageMicros = times.sumMicros();
+    long nowNanos = scheduler.getNanoTime();
+    if (ageMicros > maxAgeMicros || nowNanos >= maxAgeExpiryNanos) {
+      maxAgeMicros = ageMicros;
+      maxAgeExpiryNanos = nowNanos + MAX_AGE_MEMORY_NANOS;
+    }
+    return ageMicros >= maxAgeMicros - OLDEST_WRITE_MARGIN_MICROS;
   }
 
-  /** Delays only successes, and not the answer to the last open request. */
+  /** Delays only successes, and not the answer to the last open request or an oldest write. */
   private final class Session extends PacedConnection {
     int unansweredCount;
+    private boolean fenceAnnounced;
 
     Session(Connection socket) {
-      super(socket, scheduler, ForwardingSessions.this::getIntervalNanos);
+      super(socket, scheduler, pacer::getIntervalNanos);
+    }
+
+    /** The notice leaves with the next responses. */
+    void announceFence(boolean critical) {
+      if (critical && !fenceAnnounced) {
+        super.send(new FenceNotice());
+      }
+      fenceAnnounced = critical;
     }
 
     @Override
@@ -79,6 +110,9 @@ final class ForwardingSessions {
           || --unansweredCount == 0
           || response.body() instanceof Failure) {
         expediteFlush();
+      }
+      if (message instanceof Envelope response && isAmongOldest(response.body())) {
+        flushBatch();
       }
     }
 

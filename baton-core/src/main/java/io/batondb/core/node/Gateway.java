@@ -17,6 +17,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.ClusterRead;
 import io.batondb.protocol.message.Consistency;
@@ -62,6 +63,9 @@ public final class Gateway implements ConnectionListener {
   /** About a second of writes, so that the backlog of one pause moves the mean little. */
   private static final int MEAN_WRITE_COUNT = 16_384;
 
+  /** A round of markers, and the commit of the fence. */
+  private static final long FENCE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+
   /** What a request costs beyond its rows. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -75,12 +79,15 @@ public final class Gateway implements ConnectionListener {
   private final Subscriptions subscriptions;
   private final ResponseBudget responseBudget;
   private final SendPacer clientPacer;
+  private final SendPacer leaderPacer;
   private final Map<Connection, GatewaySession> sessions = new LinkedHashMap<>();
   private @Nullable PairView serverView;
   private @Nullable Upstream upstream;
   private boolean stopping;
   private long meanWriteNanos;
   private boolean available;
+  private long fenceDeadlineNanos = Long.MIN_VALUE;
+  private boolean fenceExpected;
   private int clientPercent = GatewayStatus.ALL_CLIENTS_PERCENT;
 
   private final AtomicLong pendingBytes = new AtomicLong();
@@ -99,6 +106,9 @@ public final class Gateway implements ConnectionListener {
     clientPacer =
         new SendPacer(
             scheduler, settings.clientFlushesPerSecond(), GatewaySettings.MAX_CLIENT_INTERVAL);
+    leaderPacer =
+        new SendPacer(
+            scheduler, settings.leaderFlushesPerSecond(), GatewaySettings.MAX_LEADER_INTERVAL);
   }
 
   /** Receives each view of the gateway's own server, which names the pair and the first address. */
@@ -117,12 +127,11 @@ public final class Gateway implements ConnectionListener {
       upstream.router().setSeeds(List.of(self.address()));
     } else if (!sessions.isEmpty()
         || PathChoice.BY_CLUSTER_SIZE.usesGateways(serverView.topology())) {
-      var pacer =
-          new SendPacer(
-              scheduler, settings.leaderFlushesPerSecond(), GatewaySettings.MAX_LEADER_INTERVAL);
       var router =
           new Router(
-              List.of(self.address()), scheduler, new PacedTransport(transport, scheduler, pacer));
+              List.of(self.address()),
+              scheduler,
+              new PacedTransport(transport, scheduler, leaderPacer, this::expectFence));
       router.requirePair(serverView.roles().pairId());
       router.actAsGateway();
       router.addViewListener(this::publishView);
@@ -155,7 +164,30 @@ public final class Gateway implements ConnectionListener {
   }
 
   private void sendStatus(GatewaySession session) {
-    session.sendStatus(clientPercent, available);
+    session.sendStatus(clientPercent, available, fenceExpected);
+  }
+
+  private void expectFence() {
+    fenceDeadlineNanos = scheduler.getNanoTime() + FENCE_TIMEOUT_NANOS;
+    updateFenceExpectation();
+  }
+
+  /**
+   * A write that misses the fence waits from its creation, so its time in batches adds to the
+   * longest wait. A server that sheds clients has no time for more packets.
+   */
+  private void updateFenceExpectation() {
+    PairView view = findView();
+    fenceExpected =
+        scheduler.getNanoTime() < fenceDeadlineNanos
+            && clientPercent == GatewayStatus.ALL_CLIENTS_PERCENT
+            && view != null
+            && view.roles().hasTransition(Transition.Kind.SWITCHOVER)
+            && view.roles().getActive() != null;
+    leaderPacer.setMaxInterval(
+        fenceExpected
+            ? GatewaySettings.FENCE_LEADER_INTERVAL
+            : GatewaySettings.MAX_LEADER_INTERVAL);
   }
 
   /** May be called on any thread. */
@@ -177,10 +209,12 @@ public final class Gateway implements ConnectionListener {
         Objects.requireNonNull(upstream).silence().checkServers();
       }
       updateAvailability();
+      updateFenceExpectation();
     }
   }
 
   private void publishView(PairView view) {
+    updateFenceExpectation();
     subscriptions.publishView(view);
     updateAvailability();
     respondToSubscriptions();
@@ -368,7 +402,7 @@ public final class Gateway implements ConnectionListener {
     private Envelope prepareResponse(Message response) {
       pendingBytes.addAndGet(-reservedBytes);
       subscriptions.sendDeferredRoles(session);
-      if (session.isStatusOutdated()) {
+      if (session.isStatusOutdated(fenceExpected)) {
         sendStatus(session);
       }
       return new Envelope(

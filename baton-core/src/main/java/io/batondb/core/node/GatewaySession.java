@@ -23,6 +23,7 @@ final class GatewaySession extends PacedConnection {
   private int unansweredCount;
   private int announcedIntervalMicros;
   private int announcedWriteLimit;
+  private boolean announcedFence;
 
   /** An element of the circular list of a session's unanswered writes, in order of arrival. */
   static class OpenWrite {
@@ -67,15 +68,19 @@ final class GatewaySession extends PacedConnection {
     write.next = write;
   }
 
-  void sendStatus(int clientPercent, boolean available) {
+  void sendStatus(int clientPercent, boolean available, boolean fenceExpected) {
+    announcedFence = fenceExpected;
     announcedIntervalMicros = getIntervalMicros();
     announcedWriteLimit = getWriteLimit();
-    send(new GatewayStatus(announcedIntervalMicros, announcedWriteLimit, clientPercent, available));
+    send(
+        new GatewayStatus(
+            announcedIntervalMicros, announcedWriteLimit, clientPercent, available, fenceExpected));
   }
 
-  boolean isStatusOutdated() {
+  boolean isStatusOutdated(boolean fenceExpected) {
     int intervalMicros = getIntervalMicros();
-    return Math.abs(intervalMicros - announcedIntervalMicros) >= MIN_ANNOUNCED_CHANGE_MICROS
+    return announcedFence != fenceExpected
+        || Math.abs(intervalMicros - announcedIntervalMicros) >= MIN_ANNOUNCED_CHANGE_MICROS
         || (intervalMicros == 0 && announcedIntervalMicros > 0)
         || Math.abs(getWriteLimit() - announcedWriteLimit) > announcedWriteLimit / 3;
   }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.producer.SendPacer;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ServerTimes;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Connection;
 import java.time.Duration;
 import java.util.HashSet;
@@ -45,12 +48,19 @@ class ResponsePacingTest {
     return flushes.build().toList();
   }
 
-  /** Leaves one request of each gateway unanswered, and returns the first gateway's session. */
+  /**
+   * Leaves one request of each gateway unanswered, and returns the first gateway's session, just
+   * after a flush.
+   */
   private Connection startBusyGateways() {
     sockets.forEach(sessions::addSession);
     List<Connection> connections =
         sockets.stream().map(socket -> sessions.receiveMessage(socket, PING)).toList();
     answerRequests(300);
+    boolean flushed = false;
+    while (!flushed) {
+      flushed = !answerRequests(1).isEmpty();
+    }
     return connections.getFirst();
   }
 
@@ -58,10 +68,36 @@ class ResponsePacingTest {
   void busyLeaderFlushesAllGatewaysTogetherOncePerInterval() {
     startBusyGateways();
 
-    List<List<Integer>> flushes = answerRequests(120);
+    // The interval is 40 * (1 / 3,500 - 1 / 40,000) s, or 10.4 ms.
+    List<List<Integer>> flushes = answerRequests(130);
 
-    assertThat(flushes).hasSize(10 * sockets.size());
-    assertThat(new HashSet<>(flushes.stream().map(List::getFirst).toList())).hasSize(10);
+    assertThat(flushes).hasSize(12 * sockets.size());
+    assertThat(new HashSet<>(flushes.stream().map(List::getFirst).toList())).hasSize(12);
+  }
+
+  private void answerHeldWrite(RecordingConnection socket, int heldMillis) {
+    var times = new ServerTimes(0, heldMillis * 1000, 0, 0, 60_000, 0, 0, 0, 1);
+    sessions
+        .receiveMessage(socket, PING)
+        .send(new Envelope(1, new WriteResponse(new Receipt(1, 0, 1, 1), false, 0, times)));
+  }
+
+  @Test
+  void leaderAnswersOnlyTheOldestHeldWritesWithoutATimer() {
+    startBusyGateways();
+
+    List<Integer> heldMillis = List.of(0, 200, 180, 170, 300, 200);
+    for (int index = 0; index < heldMillis.size(); index++) {
+      answerHeldWrite(sockets.get(index), heldMillis.get(index));
+    }
+
+    assertThat(sockets.subList(0, heldMillis.size()).stream().map(socket -> socket.messages.size()))
+        .containsExactly(0, 1, 1, 0, 1, 0);
+
+    // A later pause may be shorter.
+    answerRequests(1100);
+    answerHeldWrite(sockets.getFirst(), 100);
+    assertThat(sockets.getFirst().messages).isNotEmpty();
   }
 
   @Test

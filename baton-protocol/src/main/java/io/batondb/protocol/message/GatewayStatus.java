@@ -11,9 +11,15 @@ import io.batondb.protocol.Message;
  *     prefer another gateway of the same cluster.
  * @param available false if the server is stopping, or reaches no majority of the Active's servers.
  *     The gateway still serves requests, but the client should use another one.
+ * @param fenceExpected the client should flush twice as often, because a write that just misses a
+ *     switchover's fence has the longest wait
  */
 public record GatewayStatus(
-    int flushIntervalMicros, int writeLimit, int clientPercent, boolean available)
+    int flushIntervalMicros,
+    int writeLimit,
+    int clientPercent,
+    boolean available,
+    boolean fenceExpected)
     implements Message {
   public static final int ALL_CLIENTS_PERCENT = 100;
 }

@@ -1,6 +1,7 @@
 package io.batondb.protocol.wire;
 
 import io.batondb.protocol.message.ClusterRead;
+import io.batondb.protocol.message.FenceNotice;
 import io.batondb.protocol.message.ForwardingNotice;
 import io.batondb.protocol.message.GatewayStatus;
 import io.batondb.protocol.message.LeaseRequest;
@@ -19,10 +20,15 @@ final class GatewayFormats {
                     .writeInt(status.flushIntervalMicros())
                     .writeInt(status.writeLimit())
                     .writeInt(status.clientPercent())
-                    .writeBoolean(status.available()),
+                    .writeBoolean(status.available())
+                    .writeBoolean(status.fenceExpected()),
             buffer ->
                 new GatewayStatus(
-                    buffer.readInt(), buffer.readInt(), buffer.readInt(), buffer.readBoolean()))
+                    buffer.readInt(),
+                    buffer.readInt(),
+                    buffer.readInt(),
+                    buffer.readBoolean(),
+                    buffer.readBoolean()))
         .addBinary(65, LeaseRequest.class, (request, buffer) -> {}, buffer -> new LeaseRequest())
         .addBinary(
             66,
@@ -31,6 +37,7 @@ final class GatewayFormats {
             buffer -> new LeaseRequest.Response(buffer.readLong(), buffer.readLong()))
         .addBinary(
             68, ForwardingNotice.class, (notice, buffer) -> {}, buffer -> new ForwardingNotice())
+        .addBinary(301, FenceNotice.class, (notice, buffer) -> {}, buffer -> new FenceNotice())
         .addBinary(
             67,
             ClusterRead.class,

@@ -5,6 +5,7 @@ import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.runtime.Urgency;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -45,6 +46,8 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private long suspendedNanos;
   private int busyPercent;
   private long batchIntervalNanos;
+  private boolean urgencyEnabled;
+  private Urgency urgency = Urgency.NORMAL;
 
   SimulatedProcess(Network network, Machine machine) {
     this.network = network;
@@ -94,6 +97,21 @@ public final class SimulatedProcess implements Scheduler, Transport {
   @Override
   public boolean isBatching() {
     return batchIntervalNanos > 0;
+  }
+
+  /** Makes {@link #getUrgency} follow {@link #setUrgency}, as on a server's owner thread. */
+  public void enableUrgency() {
+    urgencyEnabled = true;
+  }
+
+  @Override
+  public void setUrgency(Urgency next) {
+    urgency = next;
+  }
+
+  @Override
+  public Urgency getUrgency() {
+    return urgencyEnabled ? urgency : Urgency.NORMAL;
   }
 
   @Override
