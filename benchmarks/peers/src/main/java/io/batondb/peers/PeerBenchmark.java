@@ -54,7 +54,7 @@ public final class PeerBenchmark {
         switch (options.system()) {
           case "cassandra", "batondb-cql" -> new CassandraBackend();
           case "postgresql", "postgresql-pipeline", "postgresql-pooler" ->
-            new PostgresqlBackend(options.concurrency());
+              new PostgresqlBackend(options.concurrency());
           default ->
               throw new IllegalArgumentException("system=" + options.system() + "; " + USAGE);
         };
