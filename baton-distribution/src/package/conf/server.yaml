@@ -3,6 +3,8 @@
 name: east-1
 address: 10.0.1.11:7000
 httpAddress: 10.0.1.11:7001
+# For Cassandra's drivers. Its entry in pair.yaml needs the same key.
+# cqlAddress: 10.0.1.11:9042
 dataDirectory: /var/lib/baton-server
 tlsDirectory: /etc/baton/certs/east-1
 roleStore:

@@ -31,10 +31,13 @@ record RawConnection(Socket socket) implements AutoCloseable {
           Compressor.none());
 
   static byte[] encodeRequest(Message message) {
-    return ByteBufUtil.getBytes(
+    ByteBuf frame =
         CODEC.encode(
             Frame.forRequest(
-                4, 1, false, Map.of("baton-timeout", CqlPair.encodeText("50s")), message)));
+                4, 1, false, Map.of("baton-timeout", CqlPair.encodeText("50s")), message));
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    frame.release();
+    return bytes;
   }
 
   RawConnection sendStartup() throws IOException {
