@@ -1,5 +1,12 @@
 package io.batondb.client;
 
+import io.batondb.protocol.message.Consistency;
+import io.batondb.producer.Destination;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.AdminRequest;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.ErrorCode;
@@ -29,6 +36,25 @@ class HedgingTest {
     fixture.awaitResult(fixture.putValue(3));
     assertThat(countRelayRequests()).isEqualTo(2);
     assertThat(fixture.getStoredValues(0)).containsExactly(1L, 2L, 3L);
+  }
+
+  /** A replay's skip becomes a read of its cursor in a new epoch, also while it is in flight. */
+  @Test
+  void requestThatANewViewMakesHedgeableGetsItsFirstResponse() {
+    long epoch = fixture.pair.roles.epoch();
+    var cursorRequest = new CursorRequest(0, ProducerId.forLoad(1, "a"), Consistency.STRONG);
+    Message firstRequest = new AdminRequest.GetStatus();
+    var response = new CompletableFuture<Message>();
+    fixture.router.callWithView(
+        Destination.ANY_SERVER,
+        view -> view.roles().epoch() == epoch ? firstRequest : cursorRequest,
+        Message.class,
+        fixture.router.computeDeadline(ClientFixture.TIMEOUT),
+        response::complete,
+        response::completeExceptionally);
+    fixture.pair.activateCluster("east");
+
+    assertThat(fixture.awaitResult(response)).isInstanceOf(AdminRequest.StatusResponse.class);
   }
 
   @Test

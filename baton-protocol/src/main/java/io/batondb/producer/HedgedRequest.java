@@ -80,10 +80,12 @@ abstract class HedgedRequest {
 
   /** Records that the latest attempt has succeeded before any hedge. */
   final void recordLatency(Router router) {
-    router
-        .getHedgePolicy()
-        .recordLatency(
-            Objects.requireNonNull(route), router.getScheduler().getNanoTime() - sentAtNanos);
+    // A new view may have replaced a request that is never hedged, while that was in flight.
+    if (route != null) {
+      router
+          .getHedgePolicy()
+          .recordLatency(route, router.getScheduler().getNanoTime() - sentAtNanos);
+    }
   }
 
   final void refundCredits(Router router) {
