@@ -1,16 +1,15 @@
 package io.batondb.client;
 
-import io.batondb.protocol.message.Consistency;
-import io.batondb.producer.Destination;
-import io.batondb.protocol.Message;
-import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.message.CursorRequest;
-import io.batondb.protocol.message.AdminRequest;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.Destination;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.ProducerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;

@@ -109,8 +109,8 @@ public final class LeaderPolicy implements ProblemSource {
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
             .allMatch(replica ->
                 replica.getHealth().allowsLeaderships()
-                    && !replica.getRestartCheck().isAwaitingStandby()
-                    && !replica.getRestartCheck().needsNewEpoch());
+                    && !replica.getRestartCheck().getState().isAwaitingStandby()
+                    && !replica.getRestartCheck().getState().needsNewEpoch());
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.RaftMessage;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -67,6 +68,41 @@ class DiscardedWitnessScenarioTest {
     assertThat(erased)
         .allMatch(
             receipt -> pair.getLossReports().stream().anyMatch(report -> report.isLost(receipt)));
+    simulation.finishAndVerify();
+  }
+
+  /** The old Active's seal would take the position of an erased write, and be within the cut. */
+  @SeededTest
+  void promotionOfTheDiscardedStandbyBeforeTheReportCoversTheErasedWrites(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    ClusterBackup backup = ForkScenarioTest.createBackup(simulation, EAST);
+    List<Receipt> erased = Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    backup.restoreCopies();
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    pair.getServers().forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(5));
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    var _ = simulation.getOperator().startRejoin(true);
+    simulation.runUntil("the data was discarded", () -> pair.getTopology().getGeneration(WEST) > 1);
+    simulation.awaitResult(
+        simulation.getOperator().abortTransition(simulation.getOperator().getLastTransitionId()));
+    pair.getServers(EAST).forEach(SimulatedServer::cutPower);
+    cut.cancel();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().promoteCluster(WEST, true)).started())
+        .isTrue();
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runUntil("the failover had a report", () -> !pair.getLossReports().isEmpty());
+
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    assertThat(erased).allMatch(report::isLost);
+    assertThat(report.partitions()).allMatch(range -> range.lastPosition() == null);
+    Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
   }
 

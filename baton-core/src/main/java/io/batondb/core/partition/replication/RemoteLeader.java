@@ -17,14 +17,10 @@ public final class RemoteLeader {
   private final ShardContext context;
   private final AppliedLog log;
   private final CatchUpProof catchUpProof;
-  private final RestartState restart = new RestartState();
-  private final RestartGate gate;
+  private final RestartState restart;
   private PeerMessage.@Nullable StreamProgress progress;
   private int serverId;
   private long heardAtNanos;
-
-  /** When {@link #requireConfirmation} has last begun a wait. */
-  private @Nullable Long reportRequiredNanos;
 
   /** The latest point that the other cluster has ever reported as applied. */
   private StreamPoint witnessed = StreamPoint.ORIGIN;
@@ -37,9 +33,9 @@ public final class RemoteLeader {
 
   public RemoteLeader(ShardContext context, AppliedLog log) {
     this.context = context;
-    this.log = log;
     catchUpProof = new CatchUpProof(context);
-    gate = new RestartGate(context, log, restart);
+    this.log = log;
+    restart = new RestartState(context, log.getPartition());
   }
 
   /**
@@ -51,14 +47,15 @@ public final class RemoteLeader {
     if (!context.getRole().isOwner()) {
       reportedFuturePoint = reportedFuturePoint.selectLater(next.lastFuturePoint());
     }
-    if (isConfirmationMissing() && mayPrecedeWait(next.echo())) {
+    if (restart.isOutdated(next.echo())) {
       return false;
     }
-    boolean discarded = next.applied().position() == 0 && hasDiscardedData();
-    restart.recordReport(discarded);
-    if (discarded && witnessed.isAfter(log.getHead().role().epoch(), log.getHead().position())) {
-      restart.recordDiscardOfLaterRecords();
-    }
+    String peer = context.getView().getRoles().getPeer(context.getCluster());
+    restart.recordReport(
+        next.applied().position() == 0
+            && peer != null
+            && context.getView().getTopology().getGeneration(peer) > 1,
+        witnessed.isAfter(log.getHead().role().epoch(), log.getHead().position()));
     if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
       return false;
     }
@@ -67,17 +64,6 @@ public final class RemoteLeader {
     serverId = fromServerId;
     heardAtNanos = context.getNanoTime();
     return true;
-  }
-
-  /** A report that the network has delayed since before the crashes confirms nothing. */
-  private boolean mayPrecedeWait(PeerMessage.Stamp echo) {
-    return reportRequiredNanos != null
-        && !(context.peers().isOwnStamp(echo) && echo.nanos() >= reportRequiredNanos);
-  }
-
-  private boolean hasDiscardedData() {
-    String otherCluster = context.getView().getRoles().getPeer(context.getCluster());
-    return otherCluster != null && context.getView().getTopology().getGeneration(otherCluster) > 1;
   }
 
   /** Returns the position that the other cluster last reported as applied, or null. */
@@ -133,21 +119,9 @@ public final class RemoteLeader {
     return restart;
   }
 
-  public RestartGate getRestartGate() {
-    return gate;
-  }
-
   /** Records that most of the group's logs were suspect in {@code epoch}. */
   public void requireConfirmation(long epoch) {
-    if (restart.recordSuspicion(epoch)) {
-      reportRequiredNanos = context.getNanoTime();
-      progress = null;
-    }
-  }
-
-  /** Returns whether the stream must not continue without the other cluster. */
-  public boolean isConfirmationMissing() {
-    return restart.getPhase() == RestartState.Phase.UNCONFIRMED;
+    progress = restart.recordSuspicion(epoch) ? null : progress;
   }
 
   PeerMessage.@Nullable StreamProgress findProgress() {

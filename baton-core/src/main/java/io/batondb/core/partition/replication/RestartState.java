@@ -1,11 +1,23 @@
 package io.batondb.core.partition.replication;
 
+import io.batondb.core.message.BranchHistory;
+import io.batondb.core.message.PartitionRecovery;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StandbyWait;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.SuspensionStatus.State;
+import io.batondb.protocol.cluster.Transition;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far the other cluster has confirmed a replica's stream since the replica's start. {@link
- * RestartGate} derives from it what a leader waits for. See journal/intact-majority.md.
+ * How far the other cluster has confirmed a replica's stream since the replica's start, and what it
+ * must therefore wait for as leader. See journal/intact-majority.md.
  *
  * <pre>
  * STARTED      -> RUNNING            a report of the other cluster
@@ -18,8 +30,14 @@ import java.util.Set;
  * </pre>
  */
 public final class RestartState {
+  /** At least the gap of a branch, so that a stream that continues unconfirmed has one. */
+  static final long STANDBY_TIMEOUT_MILLIS = BranchHistory.MIN_GAP_MILLIS;
+
+  /** A restart's wait for its epoch becomes a problem after this time. */
+  static final long NEW_EPOCH_TIMEOUT_MILLIS = STANDBY_TIMEOUT_MILLIS + 3000;
+
   /** The phases. From UNCONFIRMED on, the wait is stored and accompanies the replica's votes. */
-  public enum Phase {
+  enum Phase {
     /** A leader waits briefly for a report, and may need a new epoch without one. */
     STARTED,
     /** A leader waits for a report without a timeout. */
@@ -41,15 +59,32 @@ public final class RestartState {
     }
   }
 
+  private final ShardContext context;
+  private final int partition;
+  private final LossCoverage coverage;
+  private final long startNanos;
   private Phase phase = Phase.STARTED;
 
   /** The phase ends when the stream passes its position. Its epoch is 0 without a suspicion. */
   private StandbyWait wait = StandbyWait.NONE;
 
   private long unwitnessedEpoch;
+  private @Nullable Long suspicionNanos;
+  private @Nullable Long firstLeadershipNanos;
 
-  public Phase getPhase() {
+  RestartState(ShardContext context, int partition) {
+    this.context = context;
+    this.partition = partition;
+    coverage = new LossCoverage(context.views(), partition);
+    startNanos = context.getNanoTime();
+  }
+
+  Phase getPhase() {
     return phase;
+  }
+
+  public boolean isAwaitingStandby() {
+    return phase == Phase.UNCONFIRMED;
   }
 
   /** Returns the wait to store and to announce, or {@link StandbyWait#NONE}. */
@@ -83,26 +118,28 @@ public final class RestartState {
     boolean begins = wait.epoch() == 0;
     wait = StandbyWait.forEpoch(Math.max(wait.epoch(), epoch));
     if (begins) {
+      suspicionNanos = context.getNanoTime();
       enterPhase(Phase.UNCONFIRMED);
     }
     return begins;
   }
 
-  /**
-   * {@code discarded} is whether the sender has discarded its data, and has received none since.
-   */
-  void recordReport(boolean discarded) {
-    if (phase == Phase.STARTED) {
-      enterPhase(Phase.RUNNING);
-    } else if (phase == Phase.UNCONFIRMED) {
-      enterPhase(discarded ? Phase.WITNESS_DISCARDED : Phase.CONFIRMED);
-    }
+  /** Returns whether the network may have delayed a report with {@code echo} past the suspicion. */
+  boolean isOutdated(PeerMessage.Stamp echo) {
+    return isAwaitingStandby()
+        && suspicionNanos != null
+        && !(context.peers().isOwnStamp(echo) && echo.nanos() >= suspicionNanos);
   }
 
-  /** The other cluster has discarded records that it had reported, and that this replica lacks. */
-  void recordDiscardOfLaterRecords() {
-    if (phase == Phase.CONFIRMED) {
-      enterPhase(Phase.WITNESS_DISCARDED);
+  /**
+   * @param discarded whether the sender has discarded its data, and has received none since
+   * @param wasAhead whether it has ever reported records that this replica lacks
+   */
+  void recordReport(boolean discarded, boolean wasAhead) {
+    if (phase == Phase.STARTED) {
+      enterPhase(Phase.RUNNING);
+    } else if (isAwaitingStandby() || (phase == Phase.CONFIRMED && discarded && wasAhead)) {
+      enterPhase(discarded ? Phase.WITNESS_DISCARDED : Phase.CONFIRMED);
     }
   }
 
@@ -120,6 +157,10 @@ public final class RestartState {
     }
   }
 
+  void recordLeadership() {
+    firstLeadershipNanos = Objects.requireNonNullElse(firstLeadershipNanos, context.getNanoTime());
+  }
+
   private void enterPhase(Phase next) {
     if (!phase.getSuccessors().contains(next)) {
       throw new IllegalStateException("phase=%s cannot follow phase=%s".formatted(next, phase));
@@ -131,18 +172,62 @@ public final class RestartState {
     }
   }
 
-  /** Returns whether neither a report nor a new record has arrived since the start or suspicion. */
-  boolean isUnreported() {
-    return phase == Phase.STARTED || phase == Phase.UNCONFIRMED;
+  /** Returns what a leader with {@code head} waits for, or null. */
+  @Nullable State findLeaderWait(StreamHead head) {
+    if (phase != Phase.STARTED && !isAwaitingStandby()) {
+      return null;
+    } else if (isAwaitingFirstReport(head)) {
+      return State.AWAITING_STANDBY;
+    } else if (isUnconfirmed(head)) {
+      return State.UNCONFIRMED;
+    }
+    return needsNewEpoch() ? State.AWAITING_EPOCH : null;
   }
 
-  /** Returns whether a later copy of this disk may have issued receipts in {@code epoch}. */
-  boolean mayHaveUsedEpoch(long epoch) {
-    return isUnreported() && epoch <= unwitnessedEpoch;
+  /**
+   * A record from after this replica's start shows that an earlier leader has done the waiting. The
+   * election counts toward the wait for a cluster that sends no heartbeats.
+   */
+  private boolean isAwaitingFirstReport(StreamHead head) {
+    long elapsedMillis = context.getElapsedMillis(startNanos);
+    return context.getView().getRoles().hasStandby(context.getCluster())
+        && (elapsedMillis <= STANDBY_TIMEOUT_MILLIS
+            || context.getView().getTopology().servers().stream()
+                .filter(server -> !server.cluster().equals(context.getCluster()))
+                .anyMatch(server -> context.peers().isAlive(server.id())))
+        && !hasLedFor(STANDBY_TIMEOUT_MILLIS)
+        && (needsNewEpoch() || head.timeMillis() < context.getTimeMillis() - elapsedMillis);
   }
 
-  /** Returns the epoch of the wait whose witness is discarded, or 0 in other phases. */
-  long getDiscardEpoch() {
-    return phase == Phase.WITNESS_DISCARDED ? wait.epoch() : 0;
+  /** Only the other cluster ends this wait, or an operator who has accepted a loss. */
+  boolean isUnconfirmed(StreamHead head) {
+    if (!isAwaitingStandby() || !context.getRole().isOwner()) {
+      return false;
+    }
+    PartitionRecovery recovery = context.getView().findRecovery(context.getCluster(), partition);
+    return !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER)
+        && (recovery == null || recovery.epoch() < head.role().epoch())
+        && !coverage.isReported(Suspension.forPossibleLoss(head.role().epoch()));
+  }
+
+  /** Returns whether the only witness is discarded, and no report covers that yet. */
+  boolean needsLossReport(long streamEpoch) {
+    return phase == Phase.WITNESS_DISCARDED
+        && wait.epoch() >= streamEpoch
+        && !coverage.isReported(Suspension.forPossibleLoss(wait.epoch()));
+  }
+
+  /** Returns whether a later copy of this disk may have issued receipts in the current epoch. */
+  public boolean needsNewEpoch() {
+    RoleRecord roles = context.getView().getRoles();
+    return (phase == Phase.STARTED || isAwaitingStandby())
+        && roles.epoch() <= unwitnessedEpoch
+        && roles.getPeer(context.getCluster()) != null
+        && context.getRole() == Role.ACTIVE
+        && !roles.hasTransition(Transition.Kind.FAILOVER);
+  }
+
+  boolean hasLedFor(long millis) {
+    return firstLeadershipNanos != null && context.getElapsedMillis(firstLeadershipNanos) > millis;
   }
 }

@@ -66,7 +66,7 @@ public final class StreamComparison {
   /** Returns whether this stream may lack records that its own cluster has committed. */
   public boolean mayBeRolledBack() {
     return tail.findSuspension() != null
-        || remote.isConfirmationMissing()
+        || remote.getRestartState().isAwaitingStandby()
         || remote.getKnownPosition() > tail.getPosition();
   }
 

@@ -1,6 +1,6 @@
 package io.batondb.core.partition.replication;
 
-import static io.batondb.core.partition.replication.RestartGate.STANDBY_TIMEOUT_MILLIS;
+import static io.batondb.core.partition.replication.RestartState.STANDBY_TIMEOUT_MILLIS;
 
 import io.batondb.core.common.TimeSource;
 import io.batondb.core.message.BranchHistory;
@@ -36,7 +36,7 @@ public final class StreamWitness {
   private final AppliedLog log;
   private final StreamTail tail;
   private final RemoteLeader remote;
-  private final RestartGate gate;
+  private final RestartState restart;
   private final StreamComparison comparison;
   private final LossCoverage coverage;
   private final @Nullable String otherCluster;
@@ -63,15 +63,20 @@ public final class StreamWitness {
     otherCluster = context.getView().getRoles().getPeer(context.getCluster());
     startNanos = context.getNanoTime();
     fetchedAtNanos = startNanos;
-    gate = remote.getRestartGate();
-    gate.recordLeadership();
+    restart = remote.getRestartState();
+    restart.recordLeadership();
   }
 
   /** Runs before the leader's first append, after each progress report, and on every tick. */
   public void updateState() {
     StreamPoint missing = findMissingPoint();
+    boolean needsLossReport = restart.needsLossReport(tail.getRole().epoch());
+    if (needsLossReport && !context.getRole().isOwner()) {
+      // A failover has come first, and its report must not take this stream's end for the true one.
+      tail.recordRollback();
+      needsLossReport = false;
+    }
     Suspension suspension = tail.findSuspension();
-    boolean needsLossReport = gate.needsLossReport(tail.getRole().epoch());
     // A deposed leader sees the commits of its successor, but cannot commit this entry.
     if ((missing != null && (suspension == null || suspension.epoch() < missing.epoch()))
         || (suspension == null && needsLossReport)) {
@@ -81,7 +86,10 @@ public final class StreamWitness {
     if (suspension != null && !isRefutedByFence(suspension)) {
       state = findState(suspension);
     } else {
-      state = missing != null || needsLossReport ? State.FETCHING : gate.findWait();
+      state =
+          missing != null || needsLossReport
+              ? State.FETCHING
+              : restart.findLeaderWait(log.getHead());
     }
     tail.setStopReason(state == null ? null : describeState(state));
   }
@@ -148,7 +156,7 @@ public final class StreamWitness {
     if (owner && isBehindOtherCluster(suspension, reported)) {
       return State.FETCHING;
     }
-    if (gate.isUnconfirmed()) {
+    if (restart.isUnconfirmed(log.getHead())) {
       return State.UNCONFIRMED;
     }
     return owner && !reported ? State.AWAITING_REPORT : null;
@@ -372,7 +380,8 @@ public final class StreamWitness {
 
   /** A suspension that is not committed may be the mistake of a deposed leader. */
   public void collectProblems(List<Problem> problems) {
-    boolean epochOverdue = state == State.AWAITING_EPOCH && gate.isEpochOverdue();
+    boolean epochOverdue =
+        state == State.AWAITING_EPOCH && restart.hasLedFor(RestartState.NEW_EPOCH_TIMEOUT_MILLIS);
     if (state != null
         && (state == State.UNCONFIRMED || epochOverdue || log.findSuspension() != null)) {
       problems.add(

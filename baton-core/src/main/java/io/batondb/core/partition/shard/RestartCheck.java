@@ -8,7 +8,6 @@ import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.replication.RemoteLeader;
-import io.batondb.core.partition.replication.RestartGate;
 import io.batondb.core.partition.replication.RestartState;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -97,18 +96,16 @@ public final class RestartCheck {
     }
   }
 
-  /** See {@link RestartState#getWait}. */
+  public RestartState getState() {
+    return state;
+  }
+
   StandbyWait getStandbyWait() {
     return state.getWait();
   }
 
-  public boolean isAwaitingStandby() {
-    return remote.isConfirmationMissing();
-  }
-
-  /** See {@link RestartGate#needsNewEpoch}. */
-  public boolean needsNewEpoch() {
-    return remote.getRestartGate().needsNewEpoch();
+  boolean isAwaitingStandby() {
+    return state.isAwaitingStandby();
   }
 
   /** See {@link RaftNode#isUncertain}. */

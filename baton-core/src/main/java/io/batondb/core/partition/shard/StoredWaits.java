@@ -58,13 +58,13 @@ final class StoredWaits {
 
   void storeWaits(List<Replica> replicas) {
     if (replicas.stream()
-        .allMatch(replica -> replica.getRestartCheck().getStandbyWait().epoch() == 0)) {
+        .allMatch(replica -> replica.getRestartCheck().getState().getWait().epoch() == 0)) {
       storeState(new byte[0]);
       return;
     }
     ByteBuffer state = ByteBuffer.allocate(1 + replicas.size() * ENTRY_BYTES).put(WAITING_FLAG);
     for (Replica replica : replicas) {
-      StandbyWait wait = replica.getRestartCheck().getStandbyWait();
+      StandbyWait wait = replica.getRestartCheck().getState().getWait();
       state.putInt(replica.getPartition()).putLong(wait.epoch()).putLong(wait.position());
     }
     storeState(state.array());

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.message.StandbyWait;
+import io.batondb.core.node.ServerFixture;
+import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.replication.RestartState.Phase;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.Test;
 class RestartStateTest {
   private static final int SEED_COUNT = 500;
   private static final int EVENT_COUNT = 60;
+
+  private final ShardContext context = new ServerFixture().shardContext;
 
   /** The history from which the test derives what a replica must wait for. */
   private static final class Model {
@@ -46,20 +50,20 @@ class RestartStateTest {
     assertThat(reachedPhases).containsExactly(Phase.values());
   }
 
-  private static void runSeed(long seed, EnumSet<Phase> reachedPhases) {
+  private void runSeed(long seed, EnumSet<Phase> reachedPhases) {
     var random = new SplittableRandom(seed);
     var model = new Model();
-    var state = new RestartState();
+    var state = new RestartState(context, 0);
     long epoch = 1;
     long position = 0;
     for (int step = 0; step < EVENT_COUNT; step++) {
       switch (random.nextInt(5)) {
         case 0 -> {
           StandbyWait stored = state.getWait();
-          state = new RestartState();
+          state = new RestartState(context, 0);
           state.recordStart(stored, epoch);
           model.reports.clear();
-          assertThat(state.mayHaveUsedEpoch(epoch)).isTrue();
+          assertThat(state.needsNewEpoch()).isTrue();
         }
         case 1 -> {
           assertThat(state.recordSuspicion(epoch)).isEqualTo(!model.isWaitPending());
@@ -71,15 +75,15 @@ class RestartStateTest {
         }
         case 2 -> {
           model.reports.add(random.nextBoolean());
-          state.recordReport(model.reports.getLast());
-          assertThat(state.mayHaveUsedEpoch(epoch)).isFalse();
+          state.recordReport(model.reports.getLast(), /* wasAhead= */ false);
+          assertThat(state.needsNewEpoch()).isFalse();
         }
         case 3 -> {
           position += random.nextInt(2);
           model.positions.add(position);
           state.recordHead(/* epoch= */ 1, position);
         }
-        default -> assertThat(state.mayHaveUsedEpoch(++epoch)).isFalse();
+        default -> epoch++;
       }
       reachedPhases.add(state.getPhase());
       String context = "seed=%d, step=%d".formatted(seed, step);
@@ -90,16 +94,25 @@ class RestartStateTest {
         assertThat(state.getPhase()).as(context).isIn(Phase.STARTED, Phase.RUNNING);
         assertThat(state.getWait()).as(context).isEqualTo(StandbyWait.NONE);
       }
-      assertThat(state.getDiscardEpoch() > 0)
+      assertThat(state.needsLossReport(/* streamEpoch= */ 1))
           .as(context)
           .isEqualTo(state.getPhase() == Phase.WITNESS_DISCARDED);
     }
   }
 
   @Test
+  void startThatAWitnessHasOutlivedNeedsNoNewEpoch() {
+    var state = new RestartState(context, 0);
+
+    state.recordStart(StandbyWait.NONE, context.getView().getRoles().epoch() - 1);
+
+    assertThat(state.needsNewEpoch()).isFalse();
+  }
+
+  @Test
   void startAfterAnotherEventIsRejected() {
-    var state = new RestartState();
-    state.recordReport(/* discarded= */ false);
+    var state = new RestartState(context, 0);
+    state.recordReport(/* discarded= */ false, /* wasAhead= */ false);
 
     assertThatThrownBy(() -> state.recordStart(StandbyWait.NONE, 1))
         .hasMessageContaining("phase=RUNNING");
