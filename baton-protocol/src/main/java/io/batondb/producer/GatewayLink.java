@@ -31,7 +31,7 @@ final class GatewayLink {
   private final Scheduler scheduler;
   private final ServerConnection.Host host;
   private GatewayStatus status =
-      new GatewayStatus(0, 1, GatewayStatus.ALL_CLIENTS_PERCENT, true, false);
+      new GatewayStatus(0, 0, 1, GatewayStatus.ALL_CLIENTS_PERCENT, true);
   private @Nullable Session session;
   private boolean hasClosed;
 
@@ -104,7 +104,7 @@ final class GatewayLink {
         ? scheduler.getNanoTime()
             - probeSentNanos
             - connection.getMinLatencyNanos()
-            - 2000L * status.flushIntervalMicros()
+            - 2000L * status.responseIntervalMicros()
         : 0;
   }
 
@@ -127,7 +127,7 @@ final class GatewayLink {
   }
 
   private long getFlushIntervalNanos() {
-    return status.flushIntervalMicros() * 1000L / (status.fenceExpected() ? 2 : 1);
+    return status.requestIntervalMicros() * 1000L;
   }
 
   /** One socket. */

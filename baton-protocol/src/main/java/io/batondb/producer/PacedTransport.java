@@ -10,15 +10,21 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Dials a gateway's connections to servers, whose flushes one {@link SendPacer} limits.
  *
+ * @param intervalNanos supplies the interval, which derives from that of {@code pacer}
  * @param onFenceNotice runs for each {@link FenceNotice}
  */
 public record PacedTransport(
-    Transport transport, Scheduler scheduler, SendPacer pacer, Runnable onFenceNotice)
+    Transport transport,
+    Scheduler scheduler,
+    SendPacer pacer,
+    LongSupplier intervalNanos,
+    Runnable onFenceNotice)
     implements Transport {
   @Override
   public Connection connect(String address, Lane lane, ConnectionListener listener) {
@@ -36,7 +42,7 @@ public record PacedTransport(
     Connection socket = transport.connect(address, lane, adapter);
     socket.send(new ForwardingNotice());
     return adapter.setSource(
-        new PacedConnection(socket, scheduler, pacer::getIntervalNanos) {
+        new PacedConnection(socket, scheduler, intervalNanos) {
           @Override
           public void send(Message message) {
             pacer.countRequest(this);

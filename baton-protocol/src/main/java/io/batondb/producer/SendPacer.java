@@ -12,7 +12,7 @@ public final class SendPacer {
 
   private final Scheduler scheduler;
   private final long budgetPeriodNanos;
-  private long maxIntervalNanos;
+  private final long maxIntervalNanos;
   private long windowStartNanos;
   private long windowNumber = 1;
   private int messageCount;
@@ -29,12 +29,7 @@ public final class SendPacer {
   }
 
   public long getIntervalNanos() {
-    return Math.min(intervalNanos, maxIntervalNanos);
-  }
-
-  /** Takes effect at once, and overrides the budget. */
-  public void setMaxInterval(Duration maxInterval) {
-    maxIntervalNanos = maxInterval.toNanos();
+    return intervalNanos;
   }
 
   /** Returns how many connections had a request in the last window. */
@@ -48,7 +43,10 @@ public final class SendPacer {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       // A connection flushes once per interval plus the gap between two of its messages.
       long messagePeriodNanos = (nowNanos - windowStartNanos) / Math.max(1, messageCount);
-      intervalNanos = connectionCount * Math.max(0, budgetPeriodNanos - messagePeriodNanos);
+      intervalNanos =
+          Math.min(
+              maxIntervalNanos,
+              connectionCount * Math.max(0, budgetPeriodNanos - messagePeriodNanos));
       windowStartNanos = nowNanos;
       windowNumber++;
       activeConnectionCount = connectionCount;

@@ -7,7 +7,6 @@ import io.batondb.producer.Expiry;
 import io.batondb.producer.PacedTransport;
 import io.batondb.producer.PathChoice;
 import io.batondb.producer.Router;
-import io.batondb.producer.SendPacer;
 import io.batondb.producer.SilenceMonitor;
 import io.batondb.producer.WriteForwarder;
 import io.batondb.protocol.BatonException;
@@ -17,7 +16,6 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.Release;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.ClusterRead;
 import io.batondb.protocol.message.Consistency;
@@ -63,9 +61,6 @@ public final class Gateway implements ConnectionListener {
   /** About a second of writes, so that the backlog of one pause moves the mean little. */
   private static final int MEAN_WRITE_COUNT = 16_384;
 
-  /** A round of markers, and the commit of the fence. */
-  private static final long FENCE_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
-
   /** What a request costs beyond its rows. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
@@ -78,16 +73,13 @@ public final class Gateway implements ConnectionListener {
   private final GatewaySettings settings;
   private final Subscriptions subscriptions;
   private final ResponseBudget responseBudget;
-  private final SendPacer clientPacer;
-  private final SendPacer leaderPacer;
+  private final GatewayPacing pacing;
   private final Map<Connection, GatewaySession> sessions = new LinkedHashMap<>();
   private @Nullable PairView serverView;
   private @Nullable Upstream upstream;
   private boolean stopping;
   private long meanWriteNanos;
   private boolean available;
-  private long fenceDeadlineNanos = Long.MIN_VALUE;
-  private boolean fenceExpected;
   private int clientPercent = GatewayStatus.ALL_CLIENTS_PERCENT;
 
   private final AtomicLong pendingBytes = new AtomicLong();
@@ -103,12 +95,7 @@ public final class Gateway implements ConnectionListener {
     this.transport = transport;
     subscriptions = new Subscriptions(scheduler);
     responseBudget = new ResponseBudget(settings.capacityBytes());
-    clientPacer =
-        new SendPacer(
-            scheduler, settings.clientFlushesPerSecond(), GatewaySettings.MAX_CLIENT_INTERVAL);
-    leaderPacer =
-        new SendPacer(
-            scheduler, settings.leaderFlushesPerSecond(), GatewaySettings.MAX_LEADER_INTERVAL);
+    pacing = new GatewayPacing(scheduler, settings);
   }
 
   /** Receives each view of the gateway's own server, which names the pair and the first address. */
@@ -127,11 +114,14 @@ public final class Gateway implements ConnectionListener {
       upstream.router().setSeeds(List.of(self.address()));
     } else if (!sessions.isEmpty()
         || PathChoice.BY_CLUSTER_SIZE.usesGateways(serverView.topology())) {
-      var router =
-          new Router(
-              List.of(self.address()),
+      var pacedTransport =
+          new PacedTransport(
+              transport,
               scheduler,
-              new PacedTransport(transport, scheduler, leaderPacer, this::expectFence));
+              pacing.leaderPacer,
+              pacing::getLeaderIntervalNanos,
+              this::expectFence);
+      var router = new Router(List.of(self.address()), scheduler, pacedTransport);
       router.requirePair(serverView.roles().pairId());
       router.actAsGateway();
       router.addViewListener(this::publishView);
@@ -164,30 +154,14 @@ public final class Gateway implements ConnectionListener {
   }
 
   private void sendStatus(GatewaySession session) {
-    session.sendStatus(clientPercent, available, fenceExpected);
+    session.sendStatus(clientPercent, available);
   }
 
+  /** A server that sheds clients has no time for more packets. */
   private void expectFence() {
-    fenceDeadlineNanos = scheduler.getNanoTime() + FENCE_TIMEOUT_NANOS;
-    updateFenceExpectation();
-  }
-
-  /**
-   * A write that misses the fence waits from its creation, so its time in batches adds to the
-   * longest wait. A server that sheds clients has no time for more packets.
-   */
-  private void updateFenceExpectation() {
-    PairView view = findView();
-    fenceExpected =
-        scheduler.getNanoTime() < fenceDeadlineNanos
-            && clientPercent == GatewayStatus.ALL_CLIENTS_PERCENT
-            && view != null
-            && view.roles().hasTransition(Transition.Kind.SWITCHOVER)
-            && view.roles().getActive() != null;
-    leaderPacer.setMaxInterval(
-        fenceExpected
-            ? GatewaySettings.FENCE_LEADER_INTERVAL
-            : GatewaySettings.MAX_LEADER_INTERVAL);
+    if (clientPercent == GatewayStatus.ALL_CLIENTS_PERCENT) {
+      pacing.expectFence();
+    }
   }
 
   /** May be called on any thread. */
@@ -201,6 +175,7 @@ public final class Gateway implements ConnectionListener {
 
   private void tick() {
     scheduler.schedule(TICK_INTERVAL, this::tick);
+    pacing.expirePhase();
     PairView view = findView();
     if (view != null) {
       subscriptions.publishDeferredRoles(view.roles());
@@ -209,12 +184,11 @@ public final class Gateway implements ConnectionListener {
         Objects.requireNonNull(upstream).silence().checkServers();
       }
       updateAvailability();
-      updateFenceExpectation();
     }
   }
 
   private void publishView(PairView view) {
-    updateFenceExpectation();
+    pacing.followRoles(view.roles());
     subscriptions.publishView(view);
     updateAvailability();
     respondToSubscriptions();
@@ -239,7 +213,7 @@ public final class Gateway implements ConnectionListener {
   public void onMessage(Connection connection, Message message) {
     GatewaySession session = sessions.get(connection);
     if (session == null) {
-      session = new GatewaySession(connection, scheduler, clientPacer, settings.writeLimit());
+      session = new GatewaySession(connection, scheduler, pacing, settings.writeLimit());
       sessions.put(connection, session);
       connectIfNeeded();
     }
@@ -283,7 +257,7 @@ public final class Gateway implements ConnectionListener {
           ErrorCode.UNAVAILABLE, "the gateway of server=" + serverName + " is starting");
     }
     requireActiveFeature(request.body, view.catalog());
-    clientPacer.countRequest(request.session);
+    pacing.clientPacer.countRequest(request.session);
     request.reserveBytes();
     switch (request.body) {
       case WriteRequest write when write.batch().producer().kind() == ProducerId.Kind.CLIENT -> {
@@ -402,7 +376,7 @@ public final class Gateway implements ConnectionListener {
     private Envelope prepareResponse(Message response) {
       pendingBytes.addAndGet(-reservedBytes);
       subscriptions.sendDeferredRoles(session);
-      if (session.isStatusOutdated(fenceExpected)) {
+      if (session.isStatusOutdated()) {
         sendStatus(session);
       }
       return new Envelope(

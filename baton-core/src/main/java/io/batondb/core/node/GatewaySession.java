@@ -1,7 +1,6 @@
 package io.batondb.core.node;
 
 import io.batondb.producer.PacedConnection;
-import io.batondb.producer.SendPacer;
 import io.batondb.protocol.message.GatewayStatus;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.Scheduler;
@@ -17,13 +16,12 @@ final class GatewaySession extends PacedConnection {
   private static final int MIN_WRITE_LIMIT = 32;
 
   boolean connected = true;
-  private final SendPacer pacer;
+  private final GatewayPacing pacing;
   private final int sharedWriteLimit;
   private final OpenWrite openWrites = new OpenWrite();
   private int unansweredCount;
   private int announcedIntervalMicros;
   private int announcedWriteLimit;
-  private boolean announcedFence;
 
   /** An element of the circular list of a session's unanswered writes, in order of arrival. */
   static class OpenWrite {
@@ -33,9 +31,9 @@ final class GatewaySession extends PacedConnection {
 
   /** The active clients get equal parts of {@code sharedWriteLimit}. */
   GatewaySession(
-      Connection connection, Scheduler scheduler, SendPacer pacer, int sharedWriteLimit) {
-    super(connection, scheduler, pacer::getIntervalNanos);
-    this.pacer = pacer;
+      Connection connection, Scheduler scheduler, GatewayPacing pacing, int sharedWriteLimit) {
+    super(connection, scheduler, pacing::getResponseIntervalNanos);
+    this.pacing = pacing;
     this.sharedWriteLimit = sharedWriteLimit;
   }
 
@@ -68,29 +66,32 @@ final class GatewaySession extends PacedConnection {
     write.next = write;
   }
 
-  void sendStatus(int clientPercent, boolean available, boolean fenceExpected) {
-    announcedFence = fenceExpected;
+  void sendStatus(int clientPercent, boolean available) {
     announcedIntervalMicros = getIntervalMicros();
     announcedWriteLimit = getWriteLimit();
     send(
         new GatewayStatus(
-            announcedIntervalMicros, announcedWriteLimit, clientPercent, available, fenceExpected));
+            announcedIntervalMicros,
+            (int) (pacing.getResponseIntervalNanos() / 1000),
+            announcedWriteLimit,
+            clientPercent,
+            available));
   }
 
-  boolean isStatusOutdated(boolean fenceExpected) {
+  boolean isStatusOutdated() {
     int intervalMicros = getIntervalMicros();
-    return announcedFence != fenceExpected
-        || Math.abs(intervalMicros - announcedIntervalMicros) >= MIN_ANNOUNCED_CHANGE_MICROS
+    return Math.abs(intervalMicros - announcedIntervalMicros) >= MIN_ANNOUNCED_CHANGE_MICROS
         || (intervalMicros == 0 && announcedIntervalMicros > 0)
         || Math.abs(getWriteLimit() - announcedWriteLimit) > announcedWriteLimit / 3;
   }
 
   private int getWriteLimit() {
     return Math.max(
-        MIN_WRITE_LIMIT, sharedWriteLimit / Math.max(1, pacer.getActiveConnectionCount()));
+        MIN_WRITE_LIMIT,
+        sharedWriteLimit / Math.max(1, pacing.clientPacer.getActiveConnectionCount()));
   }
 
   private int getIntervalMicros() {
-    return (int) (pacer.getIntervalNanos() / 1000);
+    return (int) (pacing.getRequestIntervalNanos() / 1000);
   }
 }

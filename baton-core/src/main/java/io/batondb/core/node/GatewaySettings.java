@@ -25,9 +25,6 @@ public record GatewaySettings(
   static final int LEADER_FLUSHES_PER_SECOND = 3500;
   static final Duration MAX_LEADER_INTERVAL = Duration.ofMillis(12);
 
-  /** Just before a fence. Any shorter would exceed the congestion window between the sites. */
-  static final Duration FENCE_LEADER_INTERVAL = Duration.ofMillis(6);
-
   public static GatewaySettings forHeap(long heapBytes) {
     long capacityBytes = heapBytes / HEAP_BYTES_PER_CAPACITY_BYTE;
     return new GatewaySettings(

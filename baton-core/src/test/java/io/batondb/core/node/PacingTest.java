@@ -22,12 +22,13 @@ class PacingTest {
 
   private final ManualScheduler scheduler = new ManualScheduler();
   private final SplittableRandom random = new SplittableRandom(1);
-  private final SendPacer pacer =
-      new SendPacer(scheduler, FLUSHES_PER_SECOND, Duration.ofMillis(20));
+  private final GatewayPacing pacing =
+      new GatewayPacing(scheduler, new GatewaySettings(1, 1, FLUSHES_PER_SECOND, 1));
+  private final SendPacer pacer = pacing.clientPacer;
   private final List<RecordingConnection> sockets =
       Stream.generate(RecordingConnection::new).limit(16).toList();
   private final List<GatewaySession> sessions =
-      sockets.stream().map(socket -> new GatewaySession(socket, scheduler, pacer, 1)).toList();
+      sockets.stream().map(socket -> new GatewaySession(socket, scheduler, pacing, 1)).toList();
   private final long[] sentCounts = new long[sockets.size()];
   private final long[] receivedCounts = new long[sockets.size()];
 

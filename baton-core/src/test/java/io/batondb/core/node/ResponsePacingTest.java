@@ -2,7 +2,6 @@ package io.batondb.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.producer.SendPacer;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Envelope;
@@ -130,11 +129,11 @@ class ResponsePacingTest {
 
   @Test
   void gatewayFlushesAtOnceOnlyForALateAnswerToTheOldestWrite() {
-    var pacer = new SendPacer(scheduler, 1, Duration.ofMillis(20));
+    var pacing = new GatewayPacing(scheduler, new GatewaySettings(1, 1, 1, 1));
     var socket = new RecordingConnection();
-    var session = new GatewaySession(socket, scheduler, pacer, 1000);
+    var session = new GatewaySession(socket, scheduler, pacing, 1000);
     for (int step = 0; step < 200; step++) {
-      pacer.countRequest(session);
+      pacing.clientPacer.countRequest(session);
       advanceStep();
     }
     session.send(PING);

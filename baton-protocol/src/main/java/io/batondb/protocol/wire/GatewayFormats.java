@@ -17,17 +17,17 @@ final class GatewayFormats {
             GatewayStatus.class,
             (status, buffer) ->
                 buffer
-                    .writeInt(status.flushIntervalMicros())
+                    .writeInt(status.requestIntervalMicros())
+                    .writeInt(status.responseIntervalMicros())
                     .writeInt(status.writeLimit())
                     .writeInt(status.clientPercent())
-                    .writeBoolean(status.available())
-                    .writeBoolean(status.fenceExpected()),
+                    .writeBoolean(status.available()),
             buffer ->
                 new GatewayStatus(
                     buffer.readInt(),
                     buffer.readInt(),
                     buffer.readInt(),
-                    buffer.readBoolean(),
+                    buffer.readInt(),
                     buffer.readBoolean()))
         .addBinary(65, LeaseRequest.class, (request, buffer) -> {}, buffer -> new LeaseRequest())
         .addBinary(

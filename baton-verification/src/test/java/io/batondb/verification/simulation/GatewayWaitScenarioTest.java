@@ -27,17 +27,21 @@ class GatewayWaitScenarioTest {
   }
 
   @SeededTest
-  void clientFlushesMoreOftenOnlyJustBeforeTheFence(long seed) {
+  void clientFlushesMoreOftenBeforeTheFenceAndLessOftenInThePause(long seed) {
     var client = new TimedClient(startSimulation(seed), EAST);
-    client.measureMaxWait(Duration.ofSeconds(6));
-    var changes = new ArrayList<>(List.of("usual"));
+    // The other gateways pace their flushes.
+    client.simulation.getPair().getServers().stream()
+        .filter(server -> server.getInfo().id() % 2 == 1)
+        .forEach(client::blockServer);
+    client.measureMaxWait(Duration.ofSeconds(20));
+    var changes = new ArrayList<>(List.of("20 ms"));
     client
         .simulation
         .getNetwork()
         .addGatewayObserver((source, _, message) -> {
           String state =
               switch (message) {
-                case GatewayStatus status -> status.fenceExpected() ? "frequent" : "usual";
+                case GatewayStatus status -> status.requestIntervalMicros() / 1000 + " ms";
                 case RoleRecord roles when roles.getActive() == null -> "fenced";
                 default -> changes.getLast();
               };
@@ -47,7 +51,7 @@ class GatewayWaitScenarioTest {
         });
 
     assertThat(client.measureSwitchover()).isLessThan(Duration.ofMillis(240));
-    assertThat(changes).containsExactly("usual", "frequent", "fenced", "usual");
+    assertThat(changes).containsExactly("20 ms", "10 ms", "fenced", "40 ms", "20 ms");
   }
 
   @SeededTest
