@@ -34,3 +34,7 @@ the generator on machines of its own.
 
 With two requests in flight per client and three servers, each request has its own packet in each direction. That costs [about 35 µs in the server and 25 in the client](socket-cost.md), and the row 13 more. So 16 cores
 carry about 220,000 rows/s at best. A gateway would put two requests in a packet and add a hop, which by calculation gains nothing; it was not measured. The target needs more requests in flight per client.
+
+## On separate machines
+
+**Question:** with the generator on machines of its own, which step of the restart takes the time, and what do the handshake queue and a class archive each save?

@@ -239,6 +239,9 @@ public final class NettyRuntime implements AutoCloseable {
     socket
         .config()
         .setRecvByteBufAllocator(new LimitedReadAllocator(() -> FrameBudget.MAX_UNRESERVED_BYTES));
+    if (security.getTlsDirectory() != null) {
+      socket.pipeline().addLast(current.getHandshakes().createHandler());
+    }
     security.secureAccepted(socket, true);
     socket
         .pipeline()

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -26,6 +27,9 @@ public final class Sockets {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
+
+  /** At Netty's 16, a server's connection would wait in the kernel behind clients' handshakes. */
+  private static final int MAX_ACCEPTS_PER_EVENT = 256;
 
   private Sockets() {}
 
@@ -49,6 +53,9 @@ public final class Sockets {
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .handler(AcceptFailureHandler.createInitializer())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_EVENT))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true);
     if (EPOLL) {

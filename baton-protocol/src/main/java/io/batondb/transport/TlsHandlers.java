@@ -12,6 +12,7 @@ import io.batondb.transport.security.TrustRule;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.OptionalSslHandler;
@@ -26,7 +27,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -43,10 +43,18 @@ final class TlsHandlers {
       AttributeKey.valueOf(TlsHandlers.class, "caller");
   private static final int CORES_PER_HANDSHAKE_THREAD = 2;
   private static final int MAX_QUEUED_HANDSHAKE_COUNT = 16_384;
+  private static final int MAX_QUEUED_TASKS_PER_THREAD = 16;
   private static final long THREAD_IDLE_SECONDS = 30;
 
   /** Verifies certificates, which takes about a millisecond each, so that no event loop does. */
-  private static final Executor HANDSHAKE_POOL = createHandshakePool();
+  private static final ThreadPoolExecutor HANDSHAKE_POOL = createHandshakePool();
+
+  private static final ApplicationProtocolConfig SERVER_PROTOCOL_OFFER =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          HandshakeQueue.SERVER_PROTOCOL);
 
   private record Contexts(
       SslContext client, SslContext requiringCertificate, SslContext allowingAnonymous) {}
@@ -63,7 +71,7 @@ final class TlsHandlers {
     directory.addListener(() -> contexts = createContexts(directory));
   }
 
-  private static Executor createHandshakePool() {
+  private static ThreadPoolExecutor createHandshakePool() {
     int threadCount =
         Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_HANDSHAKE_THREAD);
     var pool =
@@ -78,7 +86,13 @@ final class TlsHandlers {
     return pool;
   }
 
-  private static Contexts createContexts(TlsDirectory directory) {
+  /** Returns whether the pool has enough work to stay busy for an iteration of the I/O loops. */
+  static boolean isPoolBacklogged() {
+    return HANDSHAKE_POOL.getQueue().size()
+        >= MAX_QUEUED_TASKS_PER_THREAD * HANDSHAKE_POOL.getMaximumPoolSize();
+  }
+
+  private Contexts createContexts(TlsDirectory directory) {
     Credential credential = directory.getCredential();
     SslContextBuilder server =
         SslContextBuilder.forServer(credential.key(), credential.chain())
@@ -91,6 +105,7 @@ final class TlsHandlers {
               .keyManager(credential.key(), credential.chain())
               .trustManager(directory.createTrustManager(TrustRule.SERVER))
               .endpointIdentificationAlgorithm("HTTPS")
+              .applicationProtocolConfig(isServer() ? SERVER_PROTOCOL_OFFER : null)
               .build(),
           server.clientAuth(ClientAuth.REQUIRE).build(),
           server.clientAuth(ClientAuth.OPTIONAL).build());
