@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -34,13 +35,13 @@ final class HandshakeQueue {
 
   private static final long RETRY_DELAY_MILLIS = 1;
 
-  private final Loop loop;
+  private final EventLoop loop;
   private final BooleanSupplier isPoolBacklogged;
   private final Queue<ChannelHandlerContext> waitingSockets = new ArrayDeque<>();
   private boolean startScheduled;
 
   /** No client's handshake starts while {@code isPoolBacklogged} holds. */
-  HandshakeQueue(Loop loop, BooleanSupplier isPoolBacklogged) {
+  HandshakeQueue(EventLoop loop, BooleanSupplier isPoolBacklogged) {
     this.loop = loop;
     this.isPoolBacklogged = isPoolBacklogged;
   }

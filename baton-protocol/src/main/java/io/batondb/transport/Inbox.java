@@ -90,12 +90,16 @@ final class Inbox {
 
   /**
    * Takes ownership of {@code events}. If they are {@code urgent}, the next round starts at once.
+   * {@code hasAwaitedRequest} ends a long sleep of the owner.
    */
-  void addEvents(ArrayDeque<Event> events, long bytes, boolean urgent) {
+  void addEvents(ArrayDeque<Event> events, long bytes, boolean urgent, boolean hasAwaitedRequest) {
     boolean large = queuedBytes.addAndGet(bytes) > CAPACITY_BYTES / 16;
     batches.add(new EventBatch(events, bytes, System.nanoTime()));
     if (!requestDrain() && (urgent || large) && urgentDrainRequested.compareAndSet(false, true)) {
-      owner.execute(this::startRoundEarly);
+      owner.executeAfterSleep(this::startRoundEarly);
+    }
+    if (large || hasAwaitedRequest) {
+      owner.getLoop().shortenSleep();
     }
   }
 
@@ -116,7 +120,7 @@ final class Inbox {
   private boolean requestDrain() {
     boolean idle = drainScheduled.compareAndSet(false, true);
     if (idle) {
-      owner.execute(this::startRound);
+      owner.executeAfterSleep(this::startRound);
     }
     return idle;
   }

@@ -1,5 +1,10 @@
 package io.batondb.transport;
 
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.LeaseRequest;
+import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.runtime.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +44,7 @@ final class IoWorker {
   private long eventBytes;
   private long inputBytes;
   private boolean hasStreamEvent;
+  private boolean hasAwaitedRequest;
 
   IoWorker(Loop loop, LoopScheduler owner, Inbox inbox) {
     this.loop = loop;
@@ -120,6 +126,7 @@ final class IoWorker {
     }
     events.add(event);
     hasStreamEvent |= event.connection().getLane() == Lane.STREAM;
+    hasAwaitedRequest |= event.message() instanceof Envelope envelope && !isPoll(envelope.body());
     if (!isOwnerLoop()) {
       loop.countMessage();
     }
@@ -127,10 +134,18 @@ final class IoWorker {
     inputBytes += Math.min(decodedBytes, MAX_COUNTED_MESSAGE_BYTES);
   }
 
+  /** Every server gets these all the time, and nobody waits for one. */
+  private static boolean isPoll(Message request) {
+    return request instanceof Ping
+        || request instanceof LeaseRequest
+        || request instanceof CursorRequest;
+  }
+
   private void handOverEvents() {
     owner.countInput(inputBytes);
     inputBytes = 0;
-    inbox.addEvents(events, eventBytes, /* urgent= */ hasStreamEvent);
+    inbox.addEvents(events, eventBytes, /* urgent= */ hasStreamEvent, hasAwaitedRequest);
+    hasAwaitedRequest = false;
     hasStreamEvent = false;
     events = new ArrayDeque<>();
     eventBytes = 0;

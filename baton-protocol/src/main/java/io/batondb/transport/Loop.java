@@ -12,6 +12,7 @@ import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Loop extends SingleThreadIoEventLoop {
   // Netty's default is 1 s, longer than an election timeout.
   private static final long TASK_QUANTUM_MILLIS = 2;
+
+  /** The part of a sleep that {@link #shortenSleep} leaves. */
+  static final long UNINTERRUPTED_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /**
    * Decides for how long a loop sleeps instead of waiting for its sockets, on the loop's thread.
@@ -38,6 +42,8 @@ final class Loop extends SingleThreadIoEventLoop {
 
   private final Pacer pacer;
   private final IoHandlerContext ioContext = new TimingContext();
+  private final AtomicBoolean sleepShortened = new AtomicBoolean();
+  private volatile @Nullable Thread sleepingThread;
   private long ioNanos;
   private long ioEndNanos = System.nanoTime();
   private boolean quantumRunning;
@@ -72,13 +78,34 @@ final class Loop extends SingleThreadIoEventLoop {
   protected int runIo() {
     long nowNanos = System.nanoTime();
     long maxIdleNanos = hasTasks() ? 0 : delayNanos(ticker().nanoTime());
-    LockSupport.parkNanos(
-        pacer.startIteration(nowNanos, ioNanos + nowNanos - ioEndNanos, maxIdleNanos));
+    sleep(pacer.startIteration(nowNanos, ioNanos + nowNanos - ioEndNanos, maxIdleNanos));
     ioNanos = 0;
     int eventCount = ioHandler().run(ioContext);
     ioEndNanos = System.nanoTime();
     quantumRunning = false;
     return eventCount;
+  }
+
+  private void sleep(long nanos) {
+    if (nanos <= UNINTERRUPTED_SLEEP_NANOS) {
+      LockSupport.parkNanos(nanos);
+      return;
+    }
+    long startNanos = System.nanoTime();
+    sleepingThread = Thread.currentThread();
+    if (!sleepShortened.get()) {
+      LockSupport.parkNanos(nanos);
+    }
+    sleepingThread = null;
+    sleepShortened.set(false);
+    LockSupport.parkNanos(startNanos + UNINTERRUPTED_SLEEP_NANOS - System.nanoTime());
+  }
+
+  /** Ends a long sleep, or the next one. Call it on another thread, after queuing a task. */
+  void shortenSleep() {
+    if (!sleepShortened.get() && !sleepShortened.getAndSet(true)) {
+      LockSupport.unpark(sleepingThread);
+    }
   }
 
   /** Ends the tasks of an iteration after the quantum, which Netty checks only every 64 tasks. */
@@ -99,6 +126,14 @@ final class Loop extends SingleThreadIoEventLoop {
 
   /** Queues {@code task}, or drops it if the loop has shut down. */
   void executeUnlessShutDown(Runnable task) {
+    executeAfterSleep(task);
+    if (!inEventLoop()) {
+      shortenSleep();
+    }
+  }
+
+  /** Like {@link #executeUnlessShutDown}, but lets the loop sleep for its whole cycle. */
+  void executeAfterSleep(Runnable task) {
     try {
       execute(task);
     } catch (RejectedExecutionException e) {

@@ -132,6 +132,11 @@ final class LoopScheduler implements Scheduler {
     loop.executeUnlessShutDown(new GuardedTask(task));
   }
 
+  /** See {@link Loop#executeAfterSleep}. */
+  void executeAfterSleep(Runnable task) {
+    loop.executeAfterSleep(new GuardedTask(task));
+  }
+
   @Override
   public <T> void computeInBackground(Supplier<T> work, Consumer<T> onResult) {
     background.execute(

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -115,6 +116,14 @@ public final class NettyRuntime implements AutoCloseable {
   /** Returns the owner's scheduler. It drops tasks once the runtime is closed. */
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /**
+   * Returns an executor like {@link #getScheduler} for frequent tasks, which wait until a busy
+   * owner's next poll cycle even if that is long.
+   */
+  public Executor getPacedExecutor() {
+    return scheduler::executeAfterSleep;
   }
 
   /**

@@ -38,7 +38,8 @@ final class OwnerPacer implements Loop.Pacer {
   /** A commit waits for about two cycles of the loop. */
   static final int CYCLES_PER_INTERVAL = 8;
 
-  private static final long BACKGROUND_CYCLE_NANOS = Duration.ofMillis(4).toNanos();
+  /** Code that runs once after each wake-up is cold. See journal/owner-cost.md. */
+  private static final long BACKGROUND_CYCLE_NANOS = Duration.ofMillis(20).toNanos();
 
   /** A shorter sleep costs as much as the wake-up that it saves. */
   private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos() / 5;
@@ -164,7 +165,7 @@ final class OwnerPacer implements Loop.Pacer {
 
   private long getCycleNanos() {
     return switch (urgency) {
-      case BACKGROUND -> intervalNanos == 0 ? 0 : BACKGROUND_CYCLE_NANOS;
+      case BACKGROUND -> isBatching() ? BACKGROUND_CYCLE_NANOS : 0;
       case NORMAL -> getIntervalNanos() / CYCLES_PER_INTERVAL;
       case CRITICAL -> 0;
     };

@@ -124,7 +124,7 @@ final class ServerInstance implements Disk {
         WriteAheadLog.open(
             directory.getLogDirectory(),
             LogSettings.DEFAULT.withErasureDelay(config.getErasureDelay()),
-            scheduler,
+            runtime.getPacedExecutor(),
             onFatal);
     closeActions.addFirst(log::close);
     long heapBytes = Runtime.getRuntime().maxMemory();

@@ -414,7 +414,10 @@ final class RunningNode {
       case PeerMessage.CopyList copies -> recovery.receiveCopies(serverId, copies);
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
       case ResumeMessage resume -> restartGuard.getResumeGuard().receiveMessage(serverId, resume);
-      case SwitchoverMessage measurement -> controller.receiveMessage(serverId, measurement);
+      case SwitchoverMessage measurement -> {
+        controller.receiveMessage(serverId, measurement);
+        urgencyPolicy.recordMeasurement();
+      }
       case PeerMessage.ReportRequest request -> statusCollector.respondToRequest(serverId, request);
       case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);
       case PerformanceMessage poll -> performance.receiveMessage(serverId, poll);

@@ -59,11 +59,9 @@ final class MarkerProbe {
     pendingServerCount = peers.size() + 1;
     var request = new MarkerRequest(id, purpose);
     peers.forEach(peer -> peer.send(Lane.CONTROL, request));
-    if (purpose != MarkerPurpose.PREDICTION) {
-      context.pauseWindow().followMarkers(purpose);
-      String target = Objects.requireNonNull(context.metadata().getRoles().getPeer(owner));
-      context.peers().getPeers(target).forEach(peer -> peer.send(Lane.CONTROL, request));
-    }
+    context.pauseWindow().followMarkers(purpose);
+    String target = Objects.requireNonNull(context.metadata().getRoles().getPeer(owner));
+    context.peers().getPeers(target).forEach(peer -> peer.send(Lane.CONTROL, request));
     sendMarkers.accept(time -> receiveResponse(new MarkerResponse(id, time)));
     context.scheduler().schedule(TIMEOUT, () -> finishRound(id, TIMED_OUT));
   }
