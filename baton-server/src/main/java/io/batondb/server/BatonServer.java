@@ -1,6 +1,7 @@
 package io.batondb.server;
 
 import io.batondb.core.node.RemovedServerException;
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.server.command.AsyncLogStream;
 import io.batondb.server.config.ListenAddresses;
@@ -58,7 +59,8 @@ public final class BatonServer implements AutoCloseable {
     ListenAddresses.requireAllowed("address", config.address(), security);
     ListenAddresses.requireAllowed("httpAddress", config.httpAddress(), security);
     if (config.cqlAddress() != null) {
-      ListenAddresses.requireAllowed("cqlAddress", config.cqlAddress(), security);
+      // A renewal may drop this host: only drivers that check it would refuse the certificate.
+      security.requireAllowed("cqlAddress", Address.parse("cqlAddress", config.cqlAddress()));
     }
     try {
       var server = new BatonServer(config, security, onFatal);

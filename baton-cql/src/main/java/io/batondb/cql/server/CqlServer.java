@@ -57,6 +57,7 @@ public final class CqlServer implements AutoCloseable {
   private final Channel listener;
   private final BufferBudget buffers;
   private final RequestBudget requests;
+  private final ArrivalClock arrivals = new ArrivalClock(TICK_INTERVAL);
   private final long[] requestCounts = new long[Outcome.values().length];
   private final Set<Session> sessions = new LinkedHashSet<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -225,11 +226,13 @@ public final class CqlServer implements AutoCloseable {
                 limits.frameBytes(),
                 buffers,
                 requests,
+                arrivals,
                 outcome -> requestCounts[outcome.ordinal()]++));
     sessions.add(session);
     socket.closeFuture().addListener(_ -> sessions.remove(session));
     socket.config().setAutoRead(true);
     if (!ticking) {
+      arrivals.restart(System.nanoTime());
       tick();
     }
     return session;
@@ -256,6 +259,7 @@ public final class CqlServer implements AutoCloseable {
   private void tick() {
     PeerDirectory peers = Objects.requireNonNull(directory);
     long nowNanos = System.nanoTime();
+    arrivals.recordTick(nowNanos);
     peers.expireNotices(nowNanos);
     if (nowNanos - resolvedNanos > RESOLVE_INTERVAL.toNanos()) {
       resolveAddresses();

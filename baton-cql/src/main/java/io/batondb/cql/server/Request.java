@@ -21,7 +21,9 @@ import io.batondb.cql.statement.Statements;
 import io.batondb.cql.syntax.CqlException;
 import io.batondb.cql.syntax.Parser;
 import io.batondb.cql.syntax.Statement;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.DurationFormat;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Permission;
 import io.batondb.protocol.schema.QualifiedName;
@@ -55,12 +57,12 @@ final class Request {
   private long reservedBytes;
   private boolean answered;
 
-  Request(Session session, Backend backend, RequestBudget budget, Frame frame) {
+  Request(Session session, Backend backend, RequestBudget budget, Frame frame, long startNanos) {
     this.session = session;
     this.backend = backend;
     this.budget = budget;
     this.frame = frame;
-    startNanos = System.nanoTime();
+    this.startNanos = startNanos;
     timeout = session.getDriver().getTimeout();
   }
 
@@ -232,6 +234,12 @@ final class Request {
       if (!session.getCaller().hasPermission(permission)) {
         throw session.getCaller().createRefusal(permission, "the statement");
       }
+    }
+    if (!getRemainingTime().isPositive()) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the request may have waited for this server for longer than timeout="
+              + DurationFormat.format(timeout));
     }
     reserveBytes(execution.estimateBytes());
     continueWith(

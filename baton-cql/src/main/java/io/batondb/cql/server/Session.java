@@ -55,6 +55,7 @@ final class Session implements FrameHandler.Listener {
       int maxFrameBytes,
       BufferBudget buffers,
       RequestBudget requests,
+      ArrivalClock arrivals,
       Consumer<Outcome> onOutcome) {}
 
   private final SocketChannel socket;
@@ -113,7 +114,8 @@ final class Session implements FrameHandler.Listener {
             frame.streamId, new Error(ErrorCode.IS_BOOTSTRAPPING, "the server is stopping"));
       } else {
         pendingCount++;
-        new Request(this, services.backend(), services.requests(), frame).start();
+        long arrivalNanos = services.arrivals().estimateArrivalNanos(System.nanoTime());
+        new Request(this, services.backend(), services.requests(), frame, arrivalNanos).start();
       }
     } catch (RuntimeException e) {
       onInvalidFrame(frame.streamId, e);

@@ -268,11 +268,12 @@ abstract class ProtocolCases {
   @Test
   void errorTellsAnUnknownOutcomeFromAWriteThatWasNotApplied() throws Exception {
     pair.processes.pause("east-1");
-    assertThatThrownBy(() -> insertBriefly("unknown")).isInstanceOf(WriteTimeoutException.class);
+    assertThatThrownBy(() -> session.execute(createBriefInsert("unknown")))
+        .isInstanceOf(WriteTimeoutException.class);
     pair.processes.kill("east-1");
     // The link between the sites reports the closed connection after its delay.
     Thread.sleep(1000);
-    assertThatThrownBy(() -> insertBriefly("refused"))
+    assertThatThrownBy(() -> session.execute(createBriefInsert("refused")))
         .isInstanceOfSatisfying(
             AllNodesFailedException.class,
             failure ->
@@ -286,9 +287,18 @@ abstract class ProtocolCases {
         .containsExactly(2);
   }
 
-  private void insertBriefly(String id) {
-    session.execute(
-        SimpleStatement.newInstance("INSERT INTO framed (id, step) VALUES (?, 1)", id)
-            .setCustomPayload(Map.of("baton-timeout", encodeText("300ms"))));
+  @Test
+  void writeThatHasWaitedForAPausedServerIsNotApplied() throws Exception {
+    pair.processes.pause("west-1");
+    var result = session.executeAsync(createBriefInsert("late")).toCompletableFuture();
+    Thread.sleep(1000);
+    pair.processes.resume("west-1");
+    assertThatThrownBy(result::join).hasMessageContaining("UnavailableException");
+    assertThat(execute(session, "SELECT step FROM framed WHERE id = 'late'")).isEmpty();
+  }
+
+  private static SimpleStatement createBriefInsert(String id) {
+    return SimpleStatement.newInstance("INSERT INTO framed (id, step) VALUES (?, 1)", id)
+        .setCustomPayload(Map.of("baton-timeout", encodeText("900ms")));
   }
 }
