@@ -28,6 +28,7 @@ class MembershipProcessTest extends ProcessTestBase {
         config,
         Files.readString(directory.resolve("east-1/config.yaml"))
             .replace("east-1", "east-4")
+            .replaceAll("cqlAddress:.*\n", "")
             .replace(original.address(), address)
             .replace(originalHttpAddress, httpAddress));
 

@@ -124,6 +124,7 @@ class ServerIdentityProcessTest extends ProcessTestBase {
     Files.writeString(
         config,
         Files.readString(directory.resolve("east-1/config.yaml"))
+            .replaceAll("cqlAddress:.*\n", "")
             .replace(original.address(), address)
             .replace(originalHttpAddress, httpAddress));
     Path movedData = config.resolveSibling("data");
