@@ -35,7 +35,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +54,7 @@ public final class ClientCore {
   private final TableResolver tables;
   private final TableResolver invalidRowResolver;
   private final LossTracker losses;
-  private final Map<Integer, PartitionWriter> writers;
+  private final PartitionWriters writers;
 
   /** By table name. A writer exists only while it has a call. */
   private final Map<String, TableWriter> tableWriters;
@@ -76,7 +75,7 @@ public final class ClientCore {
     tables = new TableResolver(router);
     invalidRowResolver = new TableResolver(router);
     losses = new LossTracker(router);
-    writers = new HashMap<>();
+    writers = new PartitionWriters(router, tracer);
     tableWriters = new HashMap<>();
     reservePageBytes = byteCount -> {};
   }
@@ -163,7 +162,8 @@ public final class ClientCore {
   /** Writes mutations that the caller has encoded, and returns a future for each. */
   public List<CompletableFuture<Receipt>> writeMutations(List<Mutation> mutations) {
     List<CompletableFuture<Receipt>> results = createResults(mutations.size());
-    submitMutations(mutations::get, results, readStartNanos(), router.computeDeadline(timeout));
+    writers.submitMutations(
+        mutations::get, results, readStartNanos(), router.computeDeadline(timeout));
     return results;
   }
 
@@ -183,17 +183,14 @@ public final class ClientCore {
     var call =
         new TableWriter.Call(
             rows, columns, encodeRow, results, readStartNanos(), router.computeDeadline(timeout));
-    tableWriters
-        .computeIfAbsent(
-            table,
-            name ->
-                new TableWriter(
-                    name,
-                    tables,
-                    invalidRowResolver,
-                    this::sendRows,
-                    () -> tableWriters.remove(name)))
-        .writeRows(call);
+    TableWriter writer = tableWriters.get(table);
+    if (writer == null) {
+      writer =
+          new TableWriter(
+              table, tables, invalidRowResolver, this::sendRows, () -> tableWriters.remove(table));
+      tableWriters.put(table, writer);
+    }
+    writer.writeRows(call);
     return results;
   }
 
@@ -202,7 +199,7 @@ public final class ClientCore {
       TableHandle table,
       int[] rowIndexes,
       List<CompletableFuture<Receipt>> results) {
-    submitMutations(
+    writers.submitMutations(
         index -> call.encodeRow().apply(table, call.rows().get(rowIndexes[index])),
         results,
         call.startNanos(),
@@ -229,28 +226,6 @@ public final class ClientCore {
       results.add(new CompletableFuture<>());
     }
     return results;
-  }
-
-  /** Queues every row before it flushes any, so that a partition's rows share a request. */
-  private void submitMutations(
-      IntFunction<Mutation> getMutation,
-      List<CompletableFuture<Receipt>> results,
-      long startNanos,
-      long deadlineNanos) {
-    var usedWriters = new ArrayList<PartitionWriter>(results.size());
-    for (int index = 0; index < results.size(); index++) {
-      try {
-        Mutation mutation = getMutation.apply(index);
-        PartitionWriter writer =
-            writers.computeIfAbsent(
-                mutation.partition(), partition -> new PartitionWriter(router, partition, tracer));
-        writer.enqueueRow(mutation, startNanos, deadlineNanos, results.get(index));
-        usedWriters.add(writer);
-      } catch (BatonException e) {
-        results.get(index).completeExceptionally(e);
-      }
-    }
-    usedWriters.forEach(PartitionWriter::flushQueue);
   }
 
   public CompletableFuture<Optional<Map<String, @Nullable Object>>> get(
