@@ -47,9 +47,9 @@ final class CatalogScenarioTest {
 
   @Test
   void tableBeyondTheLimitOfTheHeapIsRefusedUntilOneIsDropped() {
-    // 3/16 of this heap holds 40 tables of 6 KiB on each of 4 replicas.
+    // 5/16 of this heap holds 40 tables of 5 KiB on each of 4 replicas.
     NodeSettings settings =
-        NodeSettings.DEFAULT.withCursors(CursorSettings.forHeap(32 * 4 * 40 * 1024));
+        NodeSettings.DEFAULT.withCursors(CursorSettings.forHeap(16 * 4 * 40 * 1024));
     var simulation =
         new Simulation(new EventQueue(1), DeploymentSettings.DEFAULT.withNode(settings));
     var operator = simulation.getOperator();

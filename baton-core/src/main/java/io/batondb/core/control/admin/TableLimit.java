@@ -10,12 +10,12 @@ import io.batondb.core.control.ControlContext;
 public final class TableLimit {
   /**
    * A table on one replica takes a third of 1 KiB in the row store, and as much again during a
-   * snapshot. The rest is for 16 runs of 320 bytes: one per expiry window, and the unmerged ones.
+   * snapshot. The rest is for 16 runs of 250 bytes: one per expiry window, and the unmerged ones.
    */
-  private static final int SEGMENT_BYTES = 6 << 10;
+  private static final int SEGMENT_BYTES = 5 << 10;
 
-  /** Segments and their runs get 3/16 of the heap, and cursors 1/4. */
-  private static final double CURSOR_BUDGET_SHARE = 0.75;
+  /** Segments and their runs get 5/16 of the heap, and cursors 1/4. */
+  private static final double CURSOR_BUDGET_SHARE = 1.25;
 
   private static final int MIN_LIMIT = 32;
 
