@@ -4,8 +4,11 @@ import io.batondb.core.port.Retention;
 import io.batondb.storage.rows.FrameCodec.Compression;
 import io.batondb.storage.rows.RunDescriptor.Label;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -51,7 +54,24 @@ record CompactionTask(
     long nowMicros =
         Math.max(retention.timeMicros(), findMax(inputs, run -> run.getDescriptor().maxVersion()));
     return new WindowWriter(writer, compression, retention, nowMicros)
-        .writeRuns(() -> openRows(isStopped), label);
+        .writeRuns(
+            inputs.getFirst().isPacked() ? loadRows(isStopped) : () -> openRows(isStopped), label);
+  }
+
+  /**
+   * Packed rows may be of many windows, each of which takes a pass. They are at most 1/16 of a
+   * write buffer, or 1 MiB, so they are read once.
+   */
+  private Supplier<WindowWriter.RowSource> loadRows(BooleanSupplier isStopped) throws IOException {
+    List<StoredRow> rows = new ArrayList<>();
+    WindowWriter.RowSource source = openRows(isStopped);
+    for (StoredRow row = source.readRow(); row != null; row = source.readRow()) {
+      rows.add(row.createCopy());
+    }
+    return () -> {
+      Iterator<StoredRow> iterator = rows.iterator();
+      return () -> iterator.hasNext() ? iterator.next() : null;
+    };
   }
 
   static long findMax(List<Run> runs, ToLongFunction<Run> getValue) {

@@ -126,6 +126,13 @@ final class StoredRow {
     return tombstone;
   }
 
+  StoredRow createCopy() {
+    var copy = new StoredRow();
+    copy.wrapKey(copyOrderedKey(), 0, getKeyLength());
+    copy.wrapValue(Arrays.copyOfRange(valueData, valueOffset, valueEnd), 0, getValueLength());
+    return copy;
+  }
+
   byte getKind() {
     return valueData[valueOffset + RowFormat.KIND_OFFSET];
   }
