@@ -88,7 +88,7 @@ final class CompactionPlanner {
       tasks.add(
           new CompactionTask(
               segment,
-              catalog.openView(segment),
+              catalog.openBackgroundView(segment),
               merge.inputs(),
               segment.retention,
               merge.collectsGarbage(),

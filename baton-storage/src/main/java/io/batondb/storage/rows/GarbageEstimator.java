@@ -29,6 +29,10 @@ final class GarbageEstimator {
   private static final int PAUSE_FACTOR = 100;
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A sample of a large segment takes thousands of disk reads. */
+  private static final long MAX_UNCACHED_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private static final long IDLE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final RunCatalog catalog;
@@ -65,7 +69,7 @@ final class GarbageEstimator {
         return IDLE_PAUSE_NANOS;
       }
       segment.changedBytes = 0;
-      view = catalog.openView(segment);
+      view = catalog.openBackgroundView(segment);
       retention = segment.retention;
     }
     long startNanos = System.nanoTime();
@@ -79,7 +83,10 @@ final class GarbageEstimator {
     } catch (DamagedRunException failure) {
       damage.reportDamage(segment, failure);
     }
-    long pauseNanos = Math.min(PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_PAUSE_NANOS);
+    long pauseNanos =
+        Math.min(
+            PAUSE_FACTOR * (System.nanoTime() - startNanos),
+            view.uncached() ? MAX_UNCACHED_PAUSE_NANOS : MAX_PAUSE_NANOS);
     publishShares(segment, shares);
     view.releaseRuns(catalog.getFiles());
     return shares.values().stream().anyMatch(share -> share > MergePolicy.MAX_GARBAGE_SHARE)
@@ -132,7 +139,7 @@ final class GarbageEstimator {
     }
     double shareSum = 0;
     for (int count = 0; count < SAMPLE_COUNT; count++) {
-      KeyInterval interval = KeyInterval.startAt(chooseKey(window, windowBytes));
+      KeyInterval interval = KeyInterval.startAt(chooseKey(window, windowBytes, view.uncached()));
       shareSum +=
           sampleRange(new CompactionCursor(view, window, true, retention, interval), SAMPLE_BYTES);
     }
@@ -140,7 +147,8 @@ final class GarbageEstimator {
   }
 
   /** Returns the start of a block, which is chosen with a probability that follows its size. */
-  private byte[] chooseKey(List<Run> window, long windowBytes) throws IOException {
+  private byte[] chooseKey(List<Run> window, long windowBytes, boolean uncached)
+      throws IOException {
     int index = 0;
     for (long offset = random.nextLong(windowBytes);
         offset >= window.get(index).getRawBytes();
@@ -149,7 +157,7 @@ final class GarbageEstimator {
     }
     Run run = window.get(index);
     var page = new IndexPage();
-    run.loadPage(random.nextInt(run.getPageTable().getPageCount()), page, null);
+    run.loadPage(random.nextInt(run.getPageTable().getPageCount()), page, null, uncached);
     page.seekShare(random.nextDouble());
     return page.copySeparator();
   }

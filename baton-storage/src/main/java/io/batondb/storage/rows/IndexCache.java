@@ -58,6 +58,10 @@ final class IndexCache implements AutoCloseable {
     slabs = new Slab[Math.ceilDiv(slotCount, SLAB_SLOT_COUNT)];
   }
 
+  long getCapacityBytes() {
+    return (long) slotCount * IndexPage.MAX_BYTES;
+  }
+
   private static int getSlot(long handle) {
     return (int) handle & ((1 << SLOT_BITS) - 1);
   }

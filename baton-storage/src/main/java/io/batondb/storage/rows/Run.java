@@ -87,6 +87,15 @@ final class Run {
     file.readBytes(fileOffset + offset, target, length);
   }
 
+  /** With {@code uncached}, it may bypass the page cache and its read-ahead. */
+  void readBytes(long offset, byte[] target, int length, boolean uncached) throws IOException {
+    if (uncached) {
+      file.readUncachedBytes(fileOffset + offset, target, length);
+    } else {
+      readBytes(offset, target, length);
+    }
+  }
+
   /** See {@link RunDirectory.OpenFile#prefetch}. */
   void prefetchBytes(long offset, int length) throws DamagedRunException {
     file.getContents().prefetch(fileOffset + offset, length);
@@ -111,9 +120,10 @@ final class Run {
   }
 
   /** Returns the content of a frame, after {@code headerBytes} zeros. */
-  byte[] readFrame(long frameOffset, int frameBytes, int headerBytes) throws IOException {
+  byte[] readFrame(long frameOffset, int frameBytes, int headerBytes, boolean uncached)
+      throws IOException {
     byte[] frame = new byte[frameBytes];
-    readBytes(frameOffset, frame, frameBytes);
+    readBytes(frameOffset, frame, frameBytes, uncached);
     verifyFrame(frame, 0, frameBytes, frameOffset);
     byte[] content = new byte[headerBytes + FrameCodec.getContentBytes(frame, 0, frameBytes)];
     FrameCodec.decodeFrame(frame, 0, frameBytes, content, headerBytes);
@@ -129,7 +139,7 @@ final class Run {
     PageTable table = pageTable;
     if (table == null) {
       int frameBytes = descriptor.pageTableBytes();
-      table = new PageTable(readFrame(getSizeBytes() - frameBytes, frameBytes, 0));
+      table = new PageTable(readFrame(getSizeBytes() - frameBytes, frameBytes, 0, false));
       pageTable = table;
     }
     return table;
@@ -171,8 +181,12 @@ final class Run {
     }
   }
 
-  /** Points {@code target} at {@code page}. Without a {@code cache}, it reads the file. */
-  void loadPage(int page, IndexPage target, @Nullable IndexCache cache) throws IOException {
+  /**
+   * Points {@code target} at {@code page}. Without a {@code cache}, it reads the file, which may be
+   * {@code uncached}.
+   */
+  void loadPage(int page, IndexPage target, @Nullable IndexCache cache, boolean uncached)
+      throws IOException {
     PageTable table = getPageTable();
     int lineCount = table.getFilterLineCount(page);
     int pageBytes = table.getPageBytes(page);
@@ -182,15 +196,18 @@ final class Run {
             target.getData(),
             lineCount * IndexPage.FILTER_LINE_BYTES,
             pageBytes)) {
-      byte[] content = cache == null ? readPage(table, page) : cachePage(page, cache);
+      byte[] content = cache == null ? readPage(table, page, uncached) : cachePage(page, cache);
       System.arraycopy(content, 0, target.getData(), 0, pageBytes);
     }
     target.wrapEntries(lineCount, pageBytes);
   }
 
-  private byte[] readPage(PageTable table, int page) throws IOException {
+  private byte[] readPage(PageTable table, int page, boolean uncached) throws IOException {
     return readFrame(
-        table.getFrameOffset(page), table.getPageBytes(page) + FrameCodec.TRAILER_BYTES, 0);
+        table.getFrameOffset(page),
+        table.getPageBytes(page) + FrameCodec.TRAILER_BYTES,
+        0,
+        uncached);
   }
 
   /** Returns the content of {@code page}. While the cache has room, its whole group is cached. */

@@ -11,6 +11,7 @@ final class RunBlock {
 
   private final Run run;
   private final CursorBuffers buffers;
+  private final boolean uncached;
 
   /** The length of the table id before each key, which only a packed run has. */
   private final int prefixBytes;
@@ -29,7 +30,8 @@ final class RunBlock {
   /** Where the block locates the row's payload, or -1 if {@code row} has it. */
   private int payloadLocationOffset;
 
-  RunBlock(Run run, CursorBuffers buffers) {
+  RunBlock(Run run, CursorBuffers buffers, boolean uncached) {
+    this.uncached = uncached;
     this.buffers = buffers;
     this.run = run;
     prefixBytes = run.isPacked() ? Packing.TABLE_ID_BYTES : 0;
@@ -73,7 +75,7 @@ final class RunBlock {
       buffers.frames = new byte[length];
     }
     readBytes = 0;
-    run.readBytes(offset, buffers.frames, length);
+    run.readBytes(offset, buffers.frames, length, uncached);
     readOffset = offset;
     readBytes = length;
   }
@@ -167,7 +169,7 @@ final class RunBlock {
       long offset = RowFormat.getLong(buffers.content, payloadLocationOffset);
       int frameBytes =
           RowFormat.getInt(buffers.content, payloadLocationOffset + Long.BYTES + Integer.BYTES);
-      byte[] value = run.readFrame(offset, frameBytes, RowFormat.VALUE_HEADER_BYTES);
+      byte[] value = run.readFrame(offset, frameBytes, RowFormat.VALUE_HEADER_BYTES, uncached);
       System.arraycopy(
           buffers.content, row.getValueOffset(), value, 0, RowFormat.VALUE_HEADER_BYTES);
       row.wrapValue(value, 0, value.length);

@@ -34,6 +34,9 @@ final class RunCatalog {
 
   private long changeCount;
 
+  /** The size of all listed runs. */
+  private long liveBytes;
+
   /** Whether a packed run has lost its first segment, and the others are yet to be planned. */
   private boolean unpackingBegun;
 
@@ -67,9 +70,10 @@ final class RunCatalog {
     }
   }
 
-  private static void countRun(Run run) {
+  private void countRun(Run run) {
     if (!run.isPacked() || run.getPacking().segmentCount++ == 0) {
       run.getFile().liveBytes += run.getSizeBytes();
+      liveBytes += run.getSizeBytes();
     }
     run.getFile().createdAtMillis = run.getDescriptor().createdAtMillis();
   }
@@ -163,6 +167,16 @@ final class RunCatalog {
     return RunView.retainRuns(segment.runs, segment.packedTableId, cache);
   }
 
+  /**
+   * Like {@link #openView}, for a compaction or a sample. If the store exceeds the page cache,
+   * whose size is near that of the index cache, they bypass it. The kernel would read ahead in each
+   * of their many runs, and evict those pages unread. See journal/look-ups-from-disk.md.
+   */
+  synchronized RunView openBackgroundView(SegmentRuns segment) {
+    RunView view = openView(segment);
+    return liveBytes > cache.getCapacityBytes() ? view.withUncachedScans() : view;
+  }
+
   synchronized void setRetention(long segmentId, Retention retention) {
     SegmentRuns segment = getOrCreateSegment(segmentId);
     segment.retention = retention;
@@ -202,11 +216,11 @@ final class RunCatalog {
     changeCount++;
     for (Edit edit : edits) {
       edit.segment().uncheckpointedRuns.addAll(edit.addedRuns());
-      edit.addedRuns().forEach(RunCatalog::retainRun);
+      edit.addedRuns().forEach(this::retainRun);
     }
   }
 
-  private static void retainRun(Run run) {
+  private void retainRun(Run run) {
     run.getFile().retain();
     countRun(run);
   }
@@ -234,7 +248,7 @@ final class RunCatalog {
     runs.removeAll(edit.removedRuns());
     runs.addAll(edit.addedRuns());
     edit.segment().runs = List.copyOf(runs);
-    edit.addedRuns().forEach(RunCatalog::retainRun);
+    edit.addedRuns().forEach(this::retainRun);
     edit.removedRuns().forEach(this::uncountRun);
     recordChange(edit.segment());
   }
@@ -245,6 +259,7 @@ final class RunCatalog {
     }
     if (!run.isPacked() || --run.getPacking().segmentCount == 0) {
       run.getFile().liveBytes -= run.getSizeBytes();
+      liveBytes -= run.getSizeBytes();
     }
   }
 

@@ -15,6 +15,7 @@ final class RunCursor {
   private final KeyInterval interval;
 
   private final @Nullable IndexCache cache;
+  private final boolean uncached;
   private final CursorBuffers buffers = CursorBuffers.acquireBuffers();
   private final IndexPage page = buffers.page;
   private final RunBlock block;
@@ -28,20 +29,25 @@ final class RunCursor {
 
   /** Scans and compactions have no {@code cache}, because they would evict the look-ups' pages. */
   RunCursor(Run run, KeyInterval interval, @Nullable IndexCache cache) {
-    this(run, 0, interval, cache);
+    this(run, 0, interval, cache, false);
     if (run.isPacked()) {
       throw new IllegalArgumentException(
           "runId=" + run.getDescriptor().id() + " is packed, and needs a tableId");
     }
   }
 
-  /** Of a packed run, it returns the rows of {@code tableId}. */
-  RunCursor(Run run, int tableId, KeyInterval interval, @Nullable IndexCache cache) {
+  /**
+   * @param tableId selects the rows of a packed run
+   * @param uncached whether to bypass the page cache
+   */
+  RunCursor(
+      Run run, int tableId, KeyInterval interval, @Nullable IndexCache cache, boolean uncached) {
+    this.uncached = uncached;
     this.run = run;
     this.tableId = tableId;
     this.interval = run.isPacked() ? Packing.packInterval(tableId, interval) : interval;
     this.cache = cache;
-    block = new RunBlock(run, buffers);
+    block = new RunBlock(run, buffers, uncached);
   }
 
   /** Recycles the cursor's memory. It is optional, and ends the use of the cursor and its row. */
@@ -86,7 +92,7 @@ final class RunCursor {
   /** Starts the read of the block that the first {@link #advance} needs. */
   void prefetchFirstBlock() throws IOException {
     byte[] key = interval.reverse() ? interval.getUpper() : interval.lower();
-    run.loadPage(run.getPageTable().findPage(key), page, cache);
+    run.loadPage(run.getPageTable().findPage(key), page, cache, uncached);
     page.seekBlock(key);
     if (page.getBlockBytes() > 0) {
       run.prefetchBytes(page.getBlockOffset(), page.getBlockBytes());
@@ -132,7 +138,7 @@ final class RunCursor {
 
   private void loadPage(int index) throws IOException {
     if (index != pageIndex) {
-      run.loadPage(index, page, cache);
+      run.loadPage(index, page, cache, uncached);
       pageIndex = index;
     }
   }

@@ -134,7 +134,8 @@ final class RunScrubber {
     }
     int length = (int) Math.min(CHUNK_BYTES, run.getSizeBytes() - verifiedBytes);
     try {
-      run.readBytes(verifiedBytes, chunk, length);
+      // A cached copy would hide damage on the disk.
+      run.readBytes(verifiedBytes, chunk, length, /* uncached= */ true);
       checksum.update(chunk, 0, length);
       verifiedBytes += length;
       if (verifiedBytes == run.getSizeBytes()) {

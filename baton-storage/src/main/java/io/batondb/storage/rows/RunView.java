@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The runs of one segment at one moment. It holds a reference to the file of each.
  *
  * @param packedTableId selects the segment's rows in packed runs
+ * @param uncached whether scans bypass the page cache
  */
-record RunView(List<Run> runs, int packedTableId, IndexCache cache, boolean hasRangeDeletes) {
+record RunView(
+    List<Run> runs,
+    int packedTableId,
+    IndexCache cache,
+    boolean hasRangeDeletes,
+    boolean uncached) {
   /**
    * What a cursor may omit, and how it reads.
    *
@@ -25,7 +31,7 @@ record RunView(List<Run> runs, int packedTableId, IndexCache cache, boolean hasR
 
   /** None of {@code runs} is packed. */
   RunView(List<Run> runs, IndexCache cache) {
-    this(runs, 0, cache, SegmentRuns.hasRangeDeletes(runs));
+    this(runs, 0, cache, SegmentRuns.hasRangeDeletes(runs), false);
   }
 
   /** Returns the runs that decide the range deletes. It is valid as long as this view. */
@@ -42,12 +48,18 @@ record RunView(List<Run> runs, int packedTableId, IndexCache cache, boolean hasR
   /** The caller must hold the lock of the {@link RunCatalog}, which lists {@code runs}. */
   static RunView retainRuns(List<Run> runs, int packedTableId, IndexCache cache) {
     runs.forEach(run -> run.getFile().retain());
-    return new RunView(runs, packedTableId, cache, SegmentRuns.hasRangeDeletes(runs));
+    return new RunView(runs, packedTableId, cache, SegmentRuns.hasRangeDeletes(runs), false);
   }
 
-  /** Many segments read the same pages of a packed run, so only those use the cache. */
+  /** The result takes over this view's references. */
+  RunView withUncachedScans() {
+    return new RunView(runs, packedTableId, cache, hasRangeDeletes, true);
+  }
+
+  /** Many segments read the same pages of a packed run, so only those use the caches. */
   RunCursor openScan(Run run, KeyInterval interval) {
-    return new RunCursor(run, packedTableId, interval, run.isPacked() ? cache : null);
+    return new RunCursor(
+        run, packedTableId, interval, run.isPacked() ? cache : null, uncached && !run.isPacked());
   }
 
   /** Deletes the files that nothing else refers to, so it blocks. */
@@ -95,7 +107,7 @@ record RunView(List<Run> runs, int packedTableId, IndexCache cache, boolean hasR
         if (cache == null && isLive(run)) {
           cursors.add(view.openScan(run, interval));
         } else if (cache != null && isLive(run) && run.mayContain(getInterval(run), cache)) {
-          cursors.add(new RunCursor(run, view.packedTableId(), interval, cache));
+          cursors.add(new RunCursor(run, view.packedTableId(), interval, cache, false));
           run.lookupCount++;
         }
       }
