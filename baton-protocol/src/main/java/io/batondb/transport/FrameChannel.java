@@ -163,7 +163,7 @@ final class FrameChannel extends ByteToMessageDecoder {
         writeResponses(/* progressed= */ false);
       }
     } else if (!output.messages().isEmpty()) {
-      buffer = ByteBufAllocator.DEFAULT.ioBuffer();
+      buffer = ByteBufAllocator.DEFAULT.ioBuffer(lane == Lane.COPY ? (int) output.bytes() : 256);
       long available = NettyConnection.MAX_QUEUED_BYTES - getQueuedBytes() + output.bytes();
       for (Message message : output.messages()) {
         if (buffer.readableBytes() > available) {
@@ -316,7 +316,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   }
 
   private void reportClose() {
-    if (bypassesInbox()) {
+    if (bypassesInbox() || lane == Lane.COPY) {
       worker.getOwner().execute(connection::close);
     } else {
       worker.addEvent(new Inbox.Event(connection, null), 0);
@@ -413,6 +413,11 @@ final class FrameChannel extends ByteToMessageDecoder {
     }
     if (bypassesInbox()) {
       connection.deliverEvent(message);
+      return;
+    }
+    if (lane == Lane.COPY) {
+      // In the inbox, pages would take the capacity of requests, and cut their rounds short.
+      worker.getOwner().execute(() -> connection.deliverEvent(message));
       return;
     }
     worker.addEvent(

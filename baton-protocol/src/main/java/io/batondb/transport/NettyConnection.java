@@ -31,8 +31,9 @@ final class NettyConnection implements Connection {
   private final FrameChannel channel;
 
   /**
-   * Whether the I/O loop encodes. Messages on the other lanes are large and are sent for as long as
-   * {@link #isWritable} holds, so their exact size is needed at once; encoding them is one copy.
+   * Whether the socket's loop encodes. Messages on the other lanes are large and are sent for as
+   * long as {@link #isWritable} holds, so their exact size is needed at once; encoding them is one
+   * copy.
    */
   private final boolean encodingDeferred;
 
@@ -57,7 +58,8 @@ final class NettyConnection implements Connection {
     this.worker = worker;
     this.frames = frames;
     this.listener = listener;
-    encodingDeferred = lane.isClient() && (accepted || !worker.isOwnerLoop());
+    encodingDeferred =
+        lane == Lane.COPY || (lane.isClient() && (accepted || !worker.isOwnerLoop()));
     channel = new FrameChannel(this, lane, accepted, worker, frames);
   }
 

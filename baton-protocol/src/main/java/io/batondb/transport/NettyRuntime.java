@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * An owner thread with its {@link Scheduler} and its {@link Transport}. All threads are daemons.
  *
  * <p>RAFT and CONTROL sockets are served by the owner loop. CLIENT and STREAM sockets are served by
- * the I/O loops if there are any, and their messages wait in a bounded inbox.
+ * the I/O loops if there are any, and their messages wait in a bounded inbox. COPY sockets have a
+ * loop of their own, so that no request waits for the encryption of a page.
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
@@ -56,6 +57,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final LoopScheduler scheduler;
   private final Inbox inbox;
   private final IoWorker ownerWorker;
+  private final IoWorker copyWorker;
   private final List<IoWorker> ioWorkers = new ArrayList<>();
   private final EventLoopGroup ioGroup;
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
@@ -81,9 +83,11 @@ public final class NettyRuntime implements AutoCloseable {
     if (ioThreadCount == 0) {
       ioGroup = scheduler.getLoop();
       ioWorkers.add(ownerWorker);
+      copyWorker = ownerWorker;
     } else {
       ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount, scheduler);
       ioGroup.forEach(loop -> ioWorkers.add(new IoWorker((Loop) loop, scheduler, inbox)));
+      copyWorker = new IoWorker(new Loop("copy-io"), scheduler, inbox);
     }
     dialer = new Dialer(threadName, addressMap, security);
   }
@@ -240,10 +244,7 @@ public final class NettyRuntime implements AutoCloseable {
         Objects.requireNonNullElseGet(
             gatewayAcceptor, () -> new GatewayAcceptor(current, listener));
     Function<Lane, IoWorker> selectWorker =
-        lane ->
-            lane == Lane.GATEWAY
-                ? gateway.worker()
-                : FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
+        lane -> lane == Lane.GATEWAY ? gateway.worker() : selectWorker(lane, current);
     String address = String.valueOf(socket.remoteAddress());
     socket
         .config()
@@ -298,6 +299,13 @@ public final class NettyRuntime implements AutoCloseable {
                 }));
   }
 
+  private IoWorker selectWorker(Lane lane, IoWorker ioWorker) {
+    if (lane == Lane.COPY) {
+      return copyWorker;
+    }
+    return FrameChannel.isOwnerLane(lane) ? ownerWorker : ioWorker;
+  }
+
   private void admitClient(SocketChannel socket) {
     String refusal = DescriptorBudget.PROCESS.findClientRefusal();
     if (refusal != null) {
@@ -327,8 +335,8 @@ public final class NettyRuntime implements AutoCloseable {
 
   private Connection connect(String address, Lane lane, ConnectionListener listener) {
     IoWorker worker =
-        FrameChannel.isOwnerLane(lane)
-            ? ownerWorker
+        FrameChannel.isOwnerLane(lane) || lane == Lane.COPY
+            ? selectWorker(lane, ownerWorker)
             : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
     var connection = new NettyConnection(address, lane, null, worker, frames, listener);
     worker.getLoop().runInLoop(() -> dialer.dial(address, worker.getLoop(), connection));
@@ -340,7 +348,7 @@ public final class NettyRuntime implements AutoCloseable {
   public void close() {
     dialer.close();
     List<Loop> loops =
-        Stream.concat(Stream.of(ownerWorker), ioWorkers.stream())
+        Stream.concat(Stream.of(ownerWorker, copyWorker), ioWorkers.stream())
             .map(IoWorker::getLoop)
             .distinct()
             .toList();

@@ -110,10 +110,6 @@ final class FollowerProgress {
     matchIndexAtLastTick = matchIndex;
   }
 
-  boolean needsSnapshot(long baseIndex) {
-    return nextIndex <= baseIndex;
-  }
-
   boolean hasWindow(int maxInflightBytes) {
     return !probing && inflightBytes < maxInflightBytes;
   }

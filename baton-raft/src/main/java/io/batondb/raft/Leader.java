@@ -307,7 +307,7 @@ final class Leader {
 
   List<Long> getMembersNeedingSnapshot() {
     return followers.stream()
-        .filter(progress -> progress.needsSnapshot(log.getBaseIndex()))
+        .filter(replicator::needsSnapshot)
         .map(progress -> progress.memberId)
         .toList();
   }

@@ -64,6 +64,11 @@ final class RaftContext {
     return host.countStorableEntries(toMemberId, membership, entries);
   }
 
+  /** See {@link RaftHost#prefersSnapshot}. */
+  boolean prefersSnapshot() {
+    return host.prefersSnapshot();
+  }
+
   /** See {@link RaftHost#isBatching}. */
   boolean isBatching() {
     return host.isBatching();

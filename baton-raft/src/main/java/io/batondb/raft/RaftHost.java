@@ -44,6 +44,14 @@ public interface RaftHost {
     return false;
   }
 
+  /**
+   * Returns whether a learner with an empty log gets a snapshot although the log is complete. The
+   * host must then be able to send one.
+   */
+  default boolean prefersSnapshot() {
+    return false;
+  }
+
   /** Runs {@code retry} after a delay in which a congested queue may have drained. */
   void scheduleRetry(Runnable retry);
 

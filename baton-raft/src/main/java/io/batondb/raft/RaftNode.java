@@ -477,9 +477,10 @@ public final class RaftNode {
   }
 
   /**
-   * Returns the members whose next entry this leader has discarded. They still receive heartbeats.
-   * The host must send the snapshots without waiting for a commit in this term, which may need
-   * those members.
+   * Returns the members whose next entry this leader has discarded, or for which the host
+   * {@linkplain RaftHost#prefersSnapshot prefers} that. They still receive heartbeats. The host
+   * must send the snapshots without waiting for a commit in this term, which may need those
+   * members.
    */
   public List<Long> getMembersNeedingSnapshot() {
     Leader leader = roles.getLeader();

@@ -62,9 +62,17 @@ final class Replicator {
     context.sendMessage(progress.memberId, request);
   }
 
+  /** A quorum may need a voter, so only a learner waits for a snapshot that it could do without. */
+  boolean needsSnapshot(FollowerProgress progress) {
+    return progress.getNextIndex() <= log.getBaseIndex()
+        || (progress.getNextIndex() == 1
+            && !log.getState().getMembership().isVoter(progress.memberId)
+            && context.prefersSnapshot());
+  }
+
   private boolean hasSendableEntries(FollowerProgress progress) {
     return progress.getNextIndex() <= log.getLastIndex()
-        && !progress.needsSnapshot(log.getBaseIndex())
+        && !needsSnapshot(progress)
         && progress.hasWindow(context.settings.maxInflightBytes())
         && !context.deferIfCongested(progress.memberId);
   }
@@ -135,6 +143,6 @@ final class Replicator {
     progress.startProbing(log.getTerms().findPossibleMatch(rejected.hint()), lastSequence);
     // The same probe would be rejected again, so it waits for the heartbeat.
     progress.heartbeatDue |=
-        progress.getNextIndex() != rejectedNextIndex && !progress.needsSnapshot(log.getBaseIndex());
+        progress.getNextIndex() != rejectedNextIndex && !needsSnapshot(progress);
   }
 }

@@ -74,6 +74,11 @@ public record NodeSettings(
     return maxPushBytes;
   }
 
+  /** From this many rows on, a new replica takes a snapshot although the log is complete. */
+  public int getMaxReplayedRowCount() {
+    return maxPushBytes / 16;
+  }
+
   public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
     return withLimits(
         budgetBytes, reserveBytes, rebuildDelay, tombstoneGrace, snapshotBytesPerSecond, cursors);

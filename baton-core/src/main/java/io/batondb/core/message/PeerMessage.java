@@ -195,7 +195,12 @@ public sealed interface PeerMessage extends Message {
    */
   record SnapshotPage(
       int partition, long attemptId, SnapshotCursor cursor, byte[] data, boolean last)
-      implements ForSnapshot {}
+      implements ForSnapshot {
+    @Override
+    public int countPageBytes() {
+      return data.length;
+    }
+  }
 
   /** Asks a follower to offer {@code memberId} a snapshot, at {@code minIndex} or later. */
   record SnapshotDelegation(int partition, long memberId, long minIndex) implements ForSnapshot {}

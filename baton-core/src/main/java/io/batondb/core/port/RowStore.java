@@ -86,8 +86,14 @@ public interface RowStore {
   /** Returns a view of {@code keyspace} with exactly the earlier writes. */
   Snapshot openSnapshot(int keyspace);
 
-  /** Returns a receiver for the runs of another store's {@link Snapshot}. */
-  RunImport openImport();
+  /** Returns a receiver for the runs of another store's {@link Snapshot} of {@code partition}. */
+  RunImport openImport(int partition);
+
+  /**
+   * Returns the imports that were open when the previous process ended, by partition. Only the
+   * first call gets them, and its caller closes them. They may have lost any of their runs.
+   */
+  Map<Integer, RunImport> takeInterruptedImports();
 
   /**
    * Adds the rows of {@code sourceKeyspace} to {@code targetKeyspace}, without reading them. The
@@ -130,28 +136,8 @@ public interface RowStore {
   long getFreeDiskBytes();
 
   /** An unchanging view of one keyspace. */
-  interface Snapshot {
+  interface Snapshot extends RunSource {
     /** See {@link RowStore#read}. */
     void read(RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged);
-
-    /**
-     * Lists the runs that have the view's rows. A later call, or {@link #release}, ends the listing
-     * and cancels its callbacks, including those of {@link #readRuns}.
-     *
-     * @param minPosition if positive, the runs have only the mutations from this stream position
-     *     on, and no removals. That may need disk space for some of them.
-     */
-    void listRuns(
-        long minPosition, Consumer<List<RunInfo>> onListed, Consumer<CopyFailure> onFailure);
-
-    /**
-     * Reads the concatenation of {@code slices} of listed runs. Reads complete in order.
-     *
-     * @param onDamaged runs instead of {@code onRead}, at the latest for a damaged run's last slice
-     */
-    void readRuns(List<RunInfo.Slice> slices, Consumer<byte[]> onRead, Runnable onDamaged);
-
-    /** Releases the view once the reads in progress have finished. */
-    void release();
   }
 }

@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 
 /**
  * Runs that are being received from another {@link RowStore}. They belong to no keyspace until
- * {@link #addRuns}, and a restart deletes them. Operations complete in order, under the threading
- * rules of the store. No callback runs after {@link #close}.
+ * {@link #addRuns}. Operations complete in order, under the threading rules of the store. No
+ * callback runs after {@link #close}.
  */
 public interface RunImport {
   /** Returns whether the descriptor of {@code run} is intact. No other run may be passed. */
@@ -15,6 +15,19 @@ public interface RunImport {
 
   /** Returns the disk space that {@code run} will take. */
   long estimateDiskBytes(RunInfo run);
+
+  /** Returns the server whose runs an interrupted import was receiving, or 0 for another import. */
+  int getInterruptedSenderId();
+
+  /**
+   * Verifies which of {@code runs} an interrupted import has, and discards all others. No other
+   * operation may be started until {@code onRecovered}, and only {@link #retainRuns} before.
+   *
+   * @param onRecovered gets the complete runs, and at most one incomplete one, which the next slice
+   *     may continue
+   */
+  void recoverRuns(
+      List<RunInfo> runs, Consumer<List<RunInfo.Prefix>> onRecovered, Runnable onDiskFull);
 
   /**
    * Stores {@code data}, the concatenation of {@code slices}. A slice either starts a run, which
@@ -26,8 +39,18 @@ public interface RunImport {
   void appendBytes(
       List<RunInfo.Slice> slices, byte[] data, Consumer<List<Long>> onStored, Runnable onDiskFull);
 
-  /** Discards the complete and incomplete runs that are not in {@code runIds}. */
-  void retainRuns(Set<Long> runIds);
+  /**
+   * Reads the concatenation of {@code slices}, as they were stored.
+   *
+   * @param onMissing runs instead of {@code onRead} if any is discarded, or cannot be read
+   */
+  void readRuns(List<RunInfo.Slice> slices, Consumer<byte[]> onRead, Runnable onMissing);
+
+  /**
+   * Discards the complete and incomplete runs that are not in {@code runIds}, which are those of
+   * the server {@code senderId}.
+   */
+  void retainRuns(int senderId, Set<Long> runIds);
 
   /**
    * Syncs {@code runs}, and checks that each is complete and matches its descriptor.

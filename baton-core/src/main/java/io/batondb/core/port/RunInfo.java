@@ -8,6 +8,9 @@ package io.batondb.core.port;
  */
 @SuppressWarnings("ArrayRecordComponent") // Compared only by id.
 public record RunInfo(int tableId, long id, long sizeBytes, byte[] descriptor) {
+  /** The first {@code length} bytes of {@code run}, which may be all. */
+  public record Prefix(RunInfo run, long length) {}
+
   /** The {@code length} bytes at {@code offset} of {@code run}. */
   public record Slice(RunInfo run, long offset, int length) {
     /** Returns whether it has the last byte of the run. */

@@ -14,7 +14,11 @@ public enum Lane {
   /** Stream records between the clusters. Compressed. */
   STREAM,
   /** Like {@link #CLIENT}, to the server's gateway instead of its replicas. */
-  GATEWAY;
+  GATEWAY,
+  /**
+   * The pages of snapshots, whose rows are compressed already. The receiver limits their number.
+   */
+  COPY;
 
   /** Returns whether the side that dials is a client, with a client's limits and permissions. */
   public boolean isClient() {

@@ -261,8 +261,13 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public RunImport openImport() {
-    return copier.openImport();
+  public RunImport openImport(int partition) {
+    return copier.openImport(partition);
+  }
+
+  @Override
+  public Map<Integer, RunImport> takeInterruptedImports() {
+    return copier.takeInterruptedImports();
   }
 
   @Override

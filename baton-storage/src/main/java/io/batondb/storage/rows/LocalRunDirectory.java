@@ -59,6 +59,12 @@ final class LocalRunDirectory implements RunDirectory {
   }
 
   @Override
+  public OpenFile openFileForWriting(String name) throws IOException {
+    return new LocalFile(
+        path.resolve(name), FileChannel.open(path.resolve(name), READ, WRITE), directIo);
+  }
+
+  @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
       return files.map(file -> file.getFileName().toString()).toList();

@@ -23,11 +23,17 @@ import org.jspecify.annotations.Nullable;
  * that its space is freed with it. Small runs share files, and so their syncs.
  */
 final class LocalRunImport implements RunImport {
+  /** The runs whose entries a power loss may take. Repeating them costs less than further syncs. */
+  private static final long MAX_UNINDEXED_BYTES = 8 << 20;
+
+  private static final int CHUNKS_PER_RECOVERY_STEP = 16;
+
   private final RunCopier copier;
   private final RunFiles files;
   private final Workers workers;
   private final Executor thread;
   private final long minFileBytes;
+  private final int interruptedSenderId;
 
   // Only the owner thread uses these.
   private boolean closed;
@@ -35,7 +41,11 @@ final class LocalRunImport implements RunImport {
 
   // Only the import's thread uses these. Each complete run holds a reference to its file.
   private final Map<Long, Run> completeRuns = new HashMap<>();
-  private final CRC32C checksum = new CRC32C();
+  private final ImportIndex index;
+  private CRC32C checksum = new CRC32C();
+  private @Nullable InterruptedImport interrupted;
+  private int senderId;
+  private long unindexedBytes;
   private @Nullable RunFileWriter file;
   private @Nullable Run incompleteRun;
   private boolean diskFull;
@@ -46,7 +56,16 @@ final class LocalRunImport implements RunImport {
   }
 
   LocalRunImport(
-      RunCopier copier, RunFiles files, Workers workers, Executor thread, long minFileBytes) {
+      RunCopier copier,
+      RunFiles files,
+      Workers workers,
+      Executor thread,
+      long minFileBytes,
+      ImportIndex index,
+      @Nullable InterruptedImport interrupted) {
+    this.index = index;
+    this.interrupted = interrupted;
+    interruptedSenderId = interrupted == null ? 0 : interrupted.getSenderId();
     this.copier = copier;
     this.files = files;
     this.workers = workers;
@@ -67,6 +86,115 @@ final class LocalRunImport implements RunImport {
   private static CopiedRun decodeRun(RunInfo run) {
     return Objects.requireNonNull(
         CopiedRun.tryDecode(run), () -> "the descriptor of runId=" + run.id() + " is invalid");
+  }
+
+  @Override
+  public int getInterruptedSenderId() {
+    return interruptedSenderId;
+  }
+
+  @Override
+  public void recoverRuns(
+      List<RunInfo> runs, Consumer<List<RunInfo.Prefix>> onRecovered, Runnable onDiskFull) {
+    submitOperation(
+        () -> {
+          Objects.requireNonNull(interrupted, "the import was not interrupted, or is recovered")
+              .selectRuns(runs.stream().map(run -> decodeRun(run).descriptor()).toList());
+          return () -> continueRecovery(runs, onRecovered, onDiskFull);
+        },
+        onDiskFull);
+  }
+
+  /** Each step is an operation of its own, because other copies share the thread. */
+  private void continueRecovery(
+      List<RunInfo> runs, Consumer<List<RunInfo.Prefix>> onRecovered, Runnable onDiskFull) {
+    submitOperation(
+        () -> {
+          InterruptedImport source = Objects.requireNonNull(interrupted);
+          for (int count = 0; count < CHUNKS_PER_RECOVERY_STEP; count++) {
+            if (!source.verifyNextChunk()) {
+              List<RunInfo.Prefix> recovered = adoptRuns(source, runs);
+              return () -> onRecovered.accept(recovered);
+            }
+          }
+          return () -> continueRecovery(runs, onRecovered, onDiskFull);
+        },
+        onDiskFull);
+  }
+
+  private List<RunInfo.Prefix> adoptRuns(InterruptedImport source, List<RunInfo> runs)
+      throws IOException {
+    for (Run run : source.syncIntactRuns()) {
+      run.getFile().retain();
+      completeRuns.put(run.getDescriptor().id(), run);
+    }
+    InterruptedImport.Candidate incomplete = source.findIncompleteRun();
+    if (incomplete != null) {
+      file = RunFileWriter.continueImport(files, incomplete.run.getFile(), incomplete.length);
+      incompleteRun = incomplete.run;
+      checksum = incomplete.checksum;
+    }
+    source.releaseFiles();
+    interrupted = null;
+    return runs.stream()
+        .map(run -> new RunInfo.Prefix(run, countStoredBytes(run.id())))
+        .filter(prefix -> prefix.length() > 0)
+        .toList();
+  }
+
+  private @Nullable Run findRun(long runId) {
+    return incompleteRun != null && incompleteRun.getDescriptor().id() == runId
+        ? incompleteRun
+        : completeRuns.get(runId);
+  }
+
+  private long countStoredBytes(long runId) {
+    Run run = findRun(runId);
+    if (run == null) {
+      return 0;
+    }
+    return run.equals(incompleteRun)
+        ? Objects.requireNonNull(file).getLength() - run.getFileOffset()
+        : run.getSizeBytes();
+  }
+
+  @Override
+  public void readRuns(List<RunInfo.Slice> slices, Consumer<byte[]> onRead, Runnable onMissing) {
+    submitOperation(
+        () -> {
+          byte[] data = new byte[slices.stream().mapToInt(RunInfo.Slice::length).sum()];
+          int dataOffset = 0;
+          for (RunInfo.Slice slice : slices) {
+            byte[] part = dataOffset == 0 ? data : new byte[slice.length()];
+            if (!tryReadSlice(slice, part)) {
+              return onMissing;
+            }
+            if (dataOffset > 0) {
+              System.arraycopy(part, 0, data, dataOffset, slice.length());
+            }
+            dataOffset += slice.length();
+          }
+          return () -> onRead.accept(data);
+        },
+        onMissing);
+  }
+
+  private boolean tryReadSlice(RunInfo.Slice slice, byte[] target) throws IOException {
+    Run run = findRun(slice.run().id());
+    if (run == null || slice.offset() + slice.length() > countStoredBytes(slice.run().id())) {
+      return false;
+    }
+    long fileOffset = run.getFileOffset() + slice.offset();
+    try {
+      if (file != null && file.getOrCreateFile().equals(run.getFile())) {
+        file.readBytes(fileOffset, target, slice.length());
+      } else {
+        run.getFile().readUncachedBytes(fileOffset, target, slice.length());
+      }
+      return true;
+    } catch (DamagedRunException _) {
+      return false;
+    }
   }
 
   @Override
@@ -119,6 +247,14 @@ final class LocalRunImport implements RunImport {
     }
     incompleteRun = new Run(descriptor, file.getOrCreateFile(), file.getLength());
     checksum.reset();
+    index.appendEntry(
+        new ImportIndex.Entry(
+            descriptor.id(), incompleteRun.getFile().getNumber(), file.getLength(), senderId));
+    unindexedBytes += descriptor.sizeBytes();
+    if (unindexedBytes >= MAX_UNINDEXED_BYTES) {
+      index.syncEntries();
+      unindexedBytes = 0;
+    }
   }
 
   /** Returns false if the run's checksum is wrong. */
@@ -148,9 +284,10 @@ final class LocalRunImport implements RunImport {
   }
 
   @Override
-  public void retainRuns(Set<Long> runIds) {
+  public void retainRuns(int nextSenderId, Set<Long> runIds) {
     submitOperation(
         () -> {
+          senderId = nextSenderId;
           if (incompleteRun != null && !runIds.contains(incompleteRun.getDescriptor().id())) {
             finishFile();
           }
@@ -253,6 +390,10 @@ final class LocalRunImport implements RunImport {
   private void releaseFiles() {
     thread.execute(
         workers.guardTask(() -> {
+          index.deleteFile();
+          if (interrupted != null) {
+            interrupted.releaseFiles();
+          }
           if (file != null) {
             file.close();
           }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves whole runs out of the store, into it, and between its keyspaces. Only the owner thread
@@ -72,13 +73,29 @@ final class RunCopier {
         snapshots, engine, workers, selectThread(), filterThreads, settings.diskReserveBytes());
   }
 
-  RunImport openImport() {
+  RunImport openImport(int partition) {
+    RunFiles files = engine.getCatalog().getFiles();
+    return createImport(new ImportIndex(files.getDirectory(), partition, files.takeNumber()), null);
+  }
+
+  /** See {@link io.batondb.core.port.RowStore#takeInterruptedImports}. */
+  Map<Integer, RunImport> takeInterruptedImports() {
+    return engine.getCatalog().getFiles().takeInterruptedImports().stream()
+        .collect(
+            Collectors.toMap(
+                interrupted -> interrupted.getIndex().getPartition(),
+                interrupted -> createImport(interrupted.getIndex(), interrupted)));
+  }
+
+  private RunImport createImport(ImportIndex index, @Nullable InterruptedImport interrupted) {
     return new LocalRunImport(
         this,
         engine.getCatalog().getFiles(),
         workers,
         selectThread(),
-        settings.bufferBytes() / DEDICATED_FILES_PER_BUFFER);
+        settings.bufferBytes() / DEDICATED_FILES_PER_BUFFER,
+        index,
+        interrupted);
   }
 
   /** The caller holds a reference to the file of each run until {@code onAdded}. */

@@ -42,6 +42,9 @@ interface RunDirectory extends Closeable {
   /** Opens {@code name} for reading, or throws {@link java.nio.file.NoSuchFileException}. */
   OpenFile openFile(String name) throws IOException;
 
+  /** Like {@link #openFile}, for writing too. */
+  OpenFile openFileForWriting(String name) throws IOException;
+
   List<String> listFiles() throws IOException;
 
   void renameFile(String sourceName, String targetName) throws IOException;

@@ -55,6 +55,24 @@ final class RunFileWriter implements Closeable {
     return new RunFileWriter(files, new FullDiskRetry(), Throttle.NONE, /* cached= */ false);
   }
 
+  /**
+   * Returns a writer for an import that continues at {@code offset} of {@code file}, which {@link
+   * #countSyncedImportBytes} has returned.
+   */
+  static RunFileWriter continueImport(RunFiles files, RunFile file, long offset) {
+    RunFileWriter writer = createForImport(files);
+    file.retain();
+    writer.file = file;
+    writer.writtenBytes = offset;
+    writer.syncedBytes = offset;
+    return writer;
+  }
+
+  /** Returns how many bytes of an unfinished file of an import were synced before a crash. */
+  static long countSyncedImportBytes(long sizeBytes) {
+    return (sizeBytes - 1) / UNCACHED_SYNC_BYTES * UNCACHED_SYNC_BYTES;
+  }
+
   RunFile getOrCreateFile() throws IOException {
     if (file == null) {
       file = retry.runOperation("a new run file", files::createFile);
@@ -74,6 +92,18 @@ final class RunFileWriter implements Closeable {
       if (!buffer.hasRemaining()) {
         writeBuffer();
       }
+    }
+  }
+
+  /** Reads {@code length} of the appended bytes, also those that are still in the buffer. */
+  void readBytes(long offset, byte[] target, int length) throws IOException {
+    int writtenLength = Math.clamp(writtenBytes - offset, 0, length);
+    if (writtenLength > 0) {
+      getOrCreateFile().readUncachedBytes(offset, target, writtenLength);
+    }
+    if (writtenLength < length) {
+      int bufferOffset = (int) (offset + writtenLength - writtenBytes);
+      buffer.get(bufferOffset, target, writtenLength, length - writtenLength);
     }
   }
 

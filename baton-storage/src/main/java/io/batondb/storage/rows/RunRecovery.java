@@ -35,7 +35,7 @@ record RunRecovery(
     var catalog = new RunCatalog(files, cache, retry, manifest);
     // The manifest of a killed process may not be durable, and the previous one needs other files.
     files.getDirectory().sync();
-    files.deleteUnopenedFiles();
+    files.deleteUnopenedFiles(settings.diskReserveBytes());
     if (!manifest.migrating()) {
       catalog.writeManifest();
     } else if (names.contains(LegacyStore.CURRENT_FILE)) {

@@ -290,6 +290,11 @@ final class LegacyMigrationTest {
     }
 
     @Override
+    public OpenFile openFileForWriting(String name) throws IOException {
+      return runs.openFileForWriting(name);
+    }
+
+    @Override
     public List<String> listFiles() throws IOException {
       return Stream.concat(runs.listFiles().stream(), legacy.listFiles().stream()).toList();
     }

@@ -132,6 +132,11 @@ final class MemoryRunDirectory implements RunDirectory {
   }
 
   @Override
+  public OpenFile openFileForWriting(String name) throws IOException {
+    return openFile(name);
+  }
+
+  @Override
   public synchronized List<String> listFiles() {
     return List.copyOf(files.keySet());
   }
@@ -213,7 +218,8 @@ final class MemoryRunDirectory implements RunDirectory {
         if (length == 0) {
           throw new IOException("No space left on device");
         }
-        content.length = (int) offset + length;
+        content.length = Math.max(content.length, (int) offset + length);
+        content.syncedLength = Math.min(content.syncedLength, (int) offset);
         if (content.data.length < content.length) {
           content.data = Arrays.copyOf(content.data, content.length * 3 / 2);
         }

@@ -248,7 +248,7 @@ final class PackedRunTest {
         driver.awaitResult(
             callback -> snapshot.readRuns(slices, callback, StoreDriver::failOnDamage));
     snapshot.release();
-    RunImport target = driver.getStore().openImport();
+    RunImport target = driver.getStore().openImport(0);
     target.appendBytes(slices, data, _ -> {}, StoreDriver::failOnDamage);
     driver.<Boolean>awaitResult(callback ->
         target.syncRuns(

@@ -4,247 +4,26 @@ import static io.batondb.storage.rows.TestRows.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.port.CopyFailure;
-import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.port.RunImport;
 import io.batondb.core.port.RunInfo;
-import io.batondb.protocol.Limits;
-import io.batondb.protocol.schema.RangeKeys;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowRange;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Copies runs between two stores, and compares the result with {@link RowModel}. */
-final class RunCopyTest {
-  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 8);
-  private static final int LIVE = 0;
-  private static final int STAGED = 1;
-  private static final int TABLE_COUNT = 3;
-  private static final long GRACE = 20;
-  private static final RowStoreSettings SETTINGS =
-      new RowStoreSettings(48 << 10, 1 << 20, 2, 3, 0, Duration.ofDays(1), Duration.ofMillis(200));
-
-  @TempDir Path senderDirectory;
-  @TempDir Path receiverDirectory;
-  private final MemoryRunDirectory senderDisk = new MemoryRunDirectory();
-  private final MemoryRunDirectory receiverDisk = new MemoryRunDirectory();
-  private final RowModel model = new RowModel();
-  private SplittableRandom random = new SplittableRandom(1);
-  private StoreDriver sender;
-  private StoreDriver receiver;
-  private long nextPosition = 1;
-  private long clock = GRACE;
-
-  /** Tombstones below this version may have been collected. */
-  private long horizon;
-
-  static LongStream generateSeeds() {
-    return LongStream.range(0, SEED_COUNT);
-  }
-
-  @BeforeEach
-  void openStores() throws IOException {
-    sender = new StoreDriver(senderDirectory, SETTINGS, _ -> senderDisk);
-    receiver = new StoreDriver(receiverDirectory, SETTINGS, _ -> receiverDisk);
-  }
-
-  @AfterEach
-  void closeStores() {
-    sender.close();
-    receiver.close();
-  }
-
-  private RowBatch createBatch() {
-    var rows = new RowBlock.Builder();
-    clock++;
-    for (int count = random.nextInt(1, 40); count > 0; count--) {
-      byte[] value = new byte[random.nextInt(random.nextInt(200) == 0 ? 40_000 : 200)];
-      random.nextBytes(value);
-      rows.add(
-          StoreDriver.createKey(random.nextInt(60), random.nextInt(8)),
-          random.nextInt(4) == 0 ? null : value,
-          clock - random.nextLong(GRACE));
-    }
-    if (random.nextInt(3) == 0) {
-      int partitionKey = random.nextInt(60);
-      var range =
-          new RowRange(
-              StoreDriver.createPrefix(partitionKey),
-              StoreDriver.createKey(partitionKey, random.nextInt(4)),
-              StoreDriver.createKey(partitionKey, 4 + random.nextInt(5)),
-              false);
-      rows.add(
-          RangeKeys.stampKey(RangeKeys.encodeRange(range), nextPosition),
-          null,
-          clock - random.nextLong(GRACE));
-    }
-    var batch = new RowBatch(1 + random.nextInt(TABLE_COUNT), nextPosition, clock, rows.build());
-    nextPosition += batch.rows().rowCount();
-    return batch;
-  }
-
-  private void writeRows(int batchCount, StoreDriver... drivers) {
-    for (int count = 0; count < batchCount; count++) {
-      RowBatch batch = createBatch();
-      model.writeBatch(batch);
-      for (StoreDriver driver : drivers) {
-        driver.getStore().write(LIVE, List.of(batch));
-        if (random.nextInt(5) == 0) {
-          driver.checkpointStates(Map.of());
-        }
-      }
-    }
-  }
-
-  /** Like a rewind, gives each key of a lost tail its earlier state, which is to be absent. */
-  private void writeAndRemoveTail(StoreDriver driver) {
-    var rows = new RowBlock.Builder();
-    for (int sortKey = 100; sortKey < 120; sortKey++) {
-      rows.add(StoreDriver.createKey(random.nextInt(60), sortKey), new byte[50], clock);
-    }
-    RowBlock tail = rows.build();
-    driver.getStore().write(LIVE, List.of(new RowBatch(TABLE_ID, nextPosition + 50, clock, tail)));
-    driver.checkpointStates(Map.of());
-    driver.getStore().removeKeys(LIVE, TABLE_ID, tail);
-  }
-
-  private void collectTombstones(StoreDriver driver) {
-    driver.checkpointStates(Map.of());
-    horizon = clock - GRACE;
-    for (int tableId = 1; tableId <= TABLE_COUNT; tableId++) {
-      driver.getStore().setRetention(LIVE, tableId, new Retention(null, 0, horizon));
-    }
-  }
-
-  private Object tryListRuns(RowStore.Snapshot snapshot, long minPosition) {
-    return sender.awaitResult(
-        callback -> snapshot.listRuns(minPosition, callback::accept, callback::accept));
-  }
-
-  private List<RunInfo> listRuns(RowStore.Snapshot snapshot, long minPosition) {
-    return ((List<?>) tryListRuns(snapshot, minPosition))
-        .stream().map(RunInfo.class::cast).toList();
-  }
-
-  /** Returns pages of random sizes, some of which span runs. */
-  private List<List<RunInfo.Slice>> splitPages(List<RunInfo> runs) {
-    List<List<RunInfo.Slice>> pages = new ArrayList<>();
-    for (RunInfo run : runs) {
-      for (long offset = 0; offset < run.sizeBytes(); ) {
-        if (offset > 0 || pages.isEmpty() || random.nextBoolean()) {
-          pages.add(new ArrayList<>());
-        }
-        int length = (int) Math.min(run.sizeBytes() - offset, random.nextInt(1, 6000));
-        pages.getLast().add(new RunInfo.Slice(run, offset, length));
-        offset += length;
-      }
-    }
-    return pages;
-  }
-
-  /** Returns nothing if the sender reports damage. */
-  private Optional<byte[]> readPage(RowStore.Snapshot snapshot, List<RunInfo.Slice> page) {
-    return sender.awaitResult(callback ->
-        snapshot.readRuns(
-            page,
-            data -> callback.accept(Optional.of(data)),
-            () -> callback.accept(Optional.empty())));
-  }
-
-  /** Returns the ids of the corrupt runs, or nothing if the disk is full. */
-  private Optional<List<Long>> storePage(RunImport target, List<RunInfo.Slice> page, byte[] data) {
-    return receiver.awaitResult(callback ->
-        target.appendBytes(
-            page,
-            data,
-            corruptIds -> callback.accept(Optional.of(corruptIds)),
-            () -> callback.accept(Optional.empty())));
-  }
-
-  private void copyPages(
-      RowStore.Snapshot snapshot, RunImport target, List<List<RunInfo.Slice>> pages) {
-    for (List<RunInfo.Slice> page : pages) {
-      assertThat(storePage(target, page, readPage(snapshot, page).orElseThrow()))
-          .contains(List.of());
-    }
-  }
-
-  private Optional<CopyFailure> syncRuns(RunImport target, List<RunInfo> runs) {
-    return receiver.awaitResult(callback ->
-        target.syncRuns(
-            runs,
-            () -> callback.accept(Optional.empty()),
-            failure -> callback.accept(Optional.of(failure))));
-  }
-
-  private void addRuns(RunImport target, List<RunInfo> runs, int keyspace) {
-    assertThat(syncRuns(target, runs)).isEmpty();
-    receiver.<Boolean>awaitResult(
-        callback -> target.addRuns(keyspace, () -> callback.accept(true)));
-  }
-
-  private List<RunInfo> copyRuns(RowStore.Snapshot snapshot, long minPosition, int keyspace) {
-    List<RunInfo> runs = listRuns(snapshot, minPosition);
-    RunImport target = receiver.getStore().openImport();
-    assertThat(runs).allMatch(target::isValid);
-    copyPages(snapshot, target, splitPages(runs));
-    snapshot.release();
-    addRuns(target, runs, keyspace);
-    return runs;
-  }
-
-  private RowStore.Snapshot openSnapshot() {
-    return sender.getStore().openSnapshot(LIVE);
-  }
-
-  private void mergeIncrement() {
-    receiver.<Boolean>awaitResult(
-        callback -> receiver.getStore().mergeKeyspace(STAGED, LIVE, () -> callback.accept(true)));
-  }
-
-  private void assertReceiverMatches(RowModel expected) {
-    for (int tableId = 1; tableId <= TABLE_COUNT; tableId++) {
-      var retention = new Retention(null, 0, horizon);
-      var lookup = new RowRange(StoreDriver.createPrefix(random.nextInt(60)), null, null, false);
-      for (RowQuery query :
-          List.of(
-              new RowQuery(tableId, RowRange.ALL, 20, true, retention),
-              new RowQuery(tableId, lookup, Limits.MAX_PAGE_ROWS, false, retention))) {
-        expected.checkPages(
-            receiver,
-            (page, onRead) ->
-                receiver.getStore().read(LIVE, page, onRead, StoreDriver::failOnDamage),
-            query);
-      }
-    }
-  }
-
-  private void cutReceiverPower() throws IOException {
-    receiverDisk.schedulePowerLoss(0);
-    receiver.close();
-    receiverDisk.restorePower(random);
-    receiver = new StoreDriver(receiverDirectory, SETTINGS, _ -> receiverDisk);
-  }
-
+final class RunCopyTest extends RunCopyTestBase {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void copiesAndIncrementsMatchTheModel(long seed) throws IOException {
@@ -292,7 +71,9 @@ final class RunCopyTest {
         receiver.getStore().getRecoveredState(0) == null;
         operationCount += 1 + random.nextInt(4)) {
       assertReceiverMatches(new RowModel());
-      assertThat(receiverDisk.getUsedBytes()).as("only the manifest").isLessThan(1000);
+      receiver.getStore().takeInterruptedImports().values().forEach(RunImport::close);
+      // Only the manifest remains.
+      receiver.runUntil(() -> receiverDisk.getUsedBytes() < 1000);
       receiverDisk.schedulePowerLoss(operationCount);
       try {
         copyRuns(openSnapshot(), 0, LIVE);
@@ -388,13 +169,13 @@ final class RunCopyTest {
     model.writeBatch(batch);
     RowStore.Snapshot first = openSnapshot();
     List<List<RunInfo.Slice>> pages = splitPages(listRuns(first, 0));
-    RunImport target = receiver.getStore().openImport();
+    RunImport target = receiver.getStore().openImport(PARTITION);
     copyPages(first, target, pages.subList(0, 2));
     first.release();
 
     RowStore.Snapshot second = openSnapshot();
     List<RunInfo> runs = listRuns(second, 0);
-    target.retainRuns(Set.of(runs.getFirst().id()));
+    target.retainRuns(SENDER_ID, Set.of(runs.getFirst().id()));
     copyPages(second, target, pages.subList(2, pages.size()));
     addRuns(target, runs, LIVE);
 
@@ -410,7 +191,7 @@ final class RunCopyTest {
     List<RunInfo> runs = listRuns(snapshot, 0);
     List<List<RunInfo.Slice>> pages = splitPages(runs);
     int flippedIndex = random.nextInt(pages.size());
-    RunImport target = receiver.getStore().openImport();
+    RunImport target = receiver.getStore().openImport(PARTITION);
     List<Long> corruptIds = new ArrayList<>();
     for (int index = 0; index < pages.size(); index++) {
       byte[] data = readPage(snapshot, pages.get(index)).orElseThrow();
@@ -431,7 +212,7 @@ final class RunCopyTest {
   void receiverRefusesAnIncompleteCopyAndAnyFlippedBitOfADescriptor() {
     writeRows(1, sender);
     List<RunInfo> runs = listRuns(openSnapshot(), 0);
-    RunImport target = receiver.getStore().openImport();
+    RunImport target = receiver.getStore().openImport(PARTITION);
     assertThat(syncRuns(target, runs)).contains(CopyFailure.DAMAGED);
 
     byte[] descriptor = runs.getFirst().descriptor();
@@ -475,7 +256,7 @@ final class RunCopyTest {
     List<RunInfo> runs = listRuns(snapshot, 0);
     long usedBytes = receiverDisk.getUsedBytes();
     receiverDisk.setCapacityBytes(usedBytes + 10_000);
-    RunImport target = receiver.getStore().openImport();
+    RunImport target = receiver.getStore().openImport(PARTITION);
     for (List<RunInfo.Slice> page : splitPages(runs)) {
       var _ = storePage(target, page, readPage(snapshot, page).orElseThrow());
     }

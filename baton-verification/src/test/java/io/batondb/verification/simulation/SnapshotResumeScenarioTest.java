@@ -123,7 +123,7 @@ class SnapshotResumeScenarioTest {
   }
 
   @SeededTest
-  void nextLeaderOfTheStandbyRepeatsTheCopyOfAReceiverThatStaysDown(long seed) {
+  void nextLeaderOfTheStandbyFinishesTheCopyOfAReceiverThatStaysDown(long seed) {
     Simulation simulation = startRejoin(seed);
     Request before = awaitProgress(simulation);
     SimulatedServer receiver = simulation.getPair().findServer(before.receiver());

@@ -147,7 +147,8 @@ public final class ReadPath {
   private void readRows(RowQuery query, long stalenessMillis, Responder responder) {
     int keyspace = log.getKeyspaces().getLive();
     ReadBudget.StoreQueue queue = context.memory().getReads().getQueue(query.range());
-    long readId = queue.addRead(context.getNanoTime());
+    long startNanos = context.getNanoTime();
+    long readId = queue.addRead(startNanos);
     context
         .rowStore()
         .read(
@@ -155,6 +156,12 @@ public final class ReadPath {
             query,
             page -> {
               queue.removeRead(readId);
+              if (query.range().prefix() != null) {
+                context
+                    .stageMetrics()
+                    .getLookupWindow()
+                    .recordLatency(context.getNanoTime() - startNanos);
+              }
               if (context.getView().isDropped(query.tableId())) {
                 responder.fail(ClusterView.createDroppedError(query.tableId()));
               } else if (closed || keyspace != log.getKeyspaces().getLive() || log.isMerging()) {

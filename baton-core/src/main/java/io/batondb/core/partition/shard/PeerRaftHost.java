@@ -15,6 +15,7 @@ import io.batondb.raft.RaftHost;
 import io.batondb.raft.RaftMessage;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,7 @@ public record PeerRaftHost(
     int partition,
     LongSupplier memberId,
     Supplier<StandbyWait> standbyWait,
+    BooleanSupplier isSnapshotCheaper,
     Runnable onFlushRequested)
     implements RaftHost {
   private static final Duration CONGESTION_RETRY_DELAY = Duration.ofMillis(2);
@@ -93,6 +95,11 @@ public record PeerRaftHost(
   @Override
   public boolean isBatching() {
     return context.scheduler().isBatching();
+  }
+
+  @Override
+  public boolean prefersSnapshot() {
+    return isSnapshotCheaper.getAsBoolean();
   }
 
   @Override

@@ -76,7 +76,12 @@ public final class Replica implements PendingCheckpoint.Source {
             context.settings().raft(),
             context.logStore(),
             new PeerRaftHost(
-                context, partition, this::getMemberId, this::getStandbyWait, this::requestFlush));
+                context,
+                partition,
+                this::getMemberId,
+                this::getStandbyWait,
+                this::isSnapshotCheaper,
+                this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
     applyPacer = new ApplyPacer(context.scheduler(), raft, log);
     trimmer = new LogTrimmer(context, raft, log);
@@ -402,6 +407,10 @@ public final class Replica implements PendingCheckpoint.Source {
 
   private long getMemberId() {
     return raft.getSelfId();
+  }
+
+  private boolean isSnapshotCheaper() {
+    return snapshots.isCheaperThanLog();
   }
 
   private StandbyWait getStandbyWait() {

@@ -53,7 +53,7 @@ public final class Shard implements ReplicaHost {
 
   private boolean checkpointing;
   private boolean rewriting;
-  private final SnapshotSlots snapshotSlots = new SnapshotSlots();
+  private final SnapshotSlots snapshotSlots;
 
   /** A set, because a replica repeats its request for as long as a checkpoint takes. */
   private final Set<Runnable> checkpointRequests = new LinkedHashSet<>();
@@ -80,6 +80,7 @@ public final class Shard implements ReplicaHost {
             this::shipRecords);
     roleRecordCheck = new RoleRecordCheck(context);
     routers = new RouterPool(context);
+    snapshotSlots = new SnapshotSlots(context);
     directory = new ReplicaDirectory(context, this, identities);
     checkpointedAtNanos = context.getNanoTime();
   }

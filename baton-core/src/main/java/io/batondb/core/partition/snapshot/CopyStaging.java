@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * the link between the clusters once, and never enter the log.
  *
  * <ol>
- *   <li>The leader appends {@link LocalCommand.BeginCopy}, and fetches the runs.
- *   <li>A replica that has them checkpoints them in its staged keyspace, and then relays them to
- *       the members that report them missing.
+ *   <li>The leader appends {@link LocalCommand.BeginCopy}, fetches the runs, and relays them as
+ *       they arrive to the members that report them missing.
+ *   <li>A replica that has all of them checkpoints them in its staged keyspace, and relays them
+ *       too.
  *   <li>Once a majority has them, whoever leads appends {@link LocalCommand.InstallCopy}.
  * </ol>
  *
@@ -33,6 +34,9 @@ final class CopyStaging {
   private static final long REPORT_INTERVAL_MILLIS = 200;
   private static final long REPORT_TIMEOUT_MILLIS = 2000;
   private static final long MAX_WAIT_MILLIS = 60_000;
+
+  /** The longest wait for a silent relay. The other cluster keeps its session for twice as long. */
+  static final long MAX_RELAY_WAIT_MILLIS = 5000;
 
   private final ShardContext context;
   private final RaftNode raft;
@@ -145,10 +149,10 @@ final class CopyStaging {
     return current == null ? null : current.header;
   }
 
-  /** Returns the members that wait for a relay from this replica. */
+  /** Returns the members that wait for a relay. */
   List<Long> listWaitingMembers() {
     Copy current = findCopy();
-    return current == null || current.header == null
+    return current == null
         ? List.of()
         : current.statesByMember.keySet().stream()
             .filter(memberId -> findState(current, memberId) == State.MISSING)
@@ -168,20 +172,24 @@ final class CopyStaging {
 
   /**
    * Returns whether a new copy would discard one that can still be finished. A silent member is
-   * waited for as long as its copy has taken, which is what a new one would cost.
+   * waited for as long as its copy has taken, which is what a new one would cost, unless this
+   * replica {@code hasRuns} from it.
    */
-  boolean isInProgress() {
+  boolean isInProgress(boolean hasRuns) {
     Copy current = findCopy();
     return current != null
         && (current.header != null
             || (current.peerSourceAtNanos != null
-                && !hasWaitedEnough(current, current.peerSourceAtNanos)));
+                && !hasWaitedEnough(
+                    current,
+                    current.peerSourceAtNanos,
+                    hasRuns ? MAX_RELAY_WAIT_MILLIS : MAX_WAIT_MILLIS)));
   }
 
-  private boolean hasWaitedEnough(Copy current, long sinceNanos) {
+  private boolean hasWaitedEnough(Copy current, long sinceNanos, long maxMillis) {
     long durationMillis = (sinceNanos - current.begunAtNanos) / 1_000_000;
     return context.getElapsedMillis(sinceNanos)
-        > Math.clamp(durationMillis, REPORT_TIMEOUT_MILLIS, MAX_WAIT_MILLIS);
+        > Math.clamp(durationMillis, REPORT_TIMEOUT_MILLIS, maxMillis);
   }
 
   /**
@@ -199,9 +207,7 @@ final class CopyStaging {
     if (current.durable) {
       state = State.STAGED;
     } else if (current.header != null
-        || (fetching != null
-            && fetching.getCopyId() == current.id
-            && fetching.isFromRemoteSender())) {
+        || (fetching != null && fetching.getCopyId() == current.id && !fetching.isRelay())) {
       state = State.STAGING;
     }
     if (state == State.STAGED || state == State.STAGING) {
@@ -238,7 +244,7 @@ final class CopyStaging {
       if (current.majorityAtNanos == null) {
         current.majorityAtNanos = context.getNanoTime();
       }
-      if (hasWaitedEnough(current, current.majorityAtNanos)
+      if (hasWaitedEnough(current, current.majorityAtNanos, MAX_WAIT_MILLIS)
           || raft.getMembership().getMembers().stream()
               .noneMatch(memberId -> isAwaited(current, memberId))) {
         leader.installCopy(current.id, header);

@@ -15,6 +15,9 @@ final class CopyThrottle {
   /** A copy converges only if it is faster than the writes, so it is never slowed below this. */
   static final long MIN_BYTES_PER_SECOND = 32 << 20;
 
+  /** A page is due every millisecond, and a busy owner thread runs its timers later than that. */
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
   private static final long STEP_BYTES_PER_SECOND = 16 << 20;
   private static final double DECREASE_FACTOR = 0.7;
 
@@ -31,6 +34,7 @@ final class CopyThrottle {
   private final long[] intervalBytes = new long[availableAtNanos.length];
   private final Baseline writeBaseline = new Baseline();
   private final Baseline syncBaseline = new Baseline();
+  private final Baseline lookupBaseline = new Baseline();
   private long limitBytesPerSecond = 4 * MIN_BYTES_PER_SECOND;
 
   /** What one latency is without copies, or with those at the lowest rate. */
@@ -58,7 +62,8 @@ final class CopyThrottle {
 
     /**
      * A server that has been filled since its start has no baseline, and leaves the pacing to its
-     * senders. An increase matters in proportion to {@code writeNanos}, the latency of a write.
+     * senders. An increase matters in proportion to {@code writeNanos}, the latency of a write,
+     * which a strong look-up also has before its read.
      */
     boolean isExceededBy(double nanos, double writeNanos) {
       double toleratedNanos =
@@ -79,17 +84,17 @@ final class CopyThrottle {
 
   /**
    * Reserves {@code byteCount} of the rate, and returns how long the page must wait. An idle period
-   * earns no credit, so the rate is never exceeded by more than one page.
+   * earns at most {@link #MAX_CREDIT_NANOS}.
    */
   Duration reservePage(Direction direction, int byteCount, long maxBytesPerSecond, long nowNanos) {
     int index = direction.ordinal();
-    long startNanos = Math.max(nowNanos, availableAtNanos[index]);
+    long startNanos = Math.max(nowNanos - MAX_CREDIT_NANOS, availableAtNanos[index]);
     availableAtNanos[index] =
         startNanos
             + TimeUnit.SECONDS.toNanos(byteCount)
                 / Math.min(limitBytesPerSecond, maxBytesPerSecond);
     intervalBytes[index] += byteCount;
-    return Duration.ofNanos(startNanos - nowNanos);
+    return Duration.ofNanos(Math.max(0, startNanos - nowNanos));
   }
 
   /**
@@ -97,16 +102,19 @@ final class CopyThrottle {
    *
    * @param writeNanos that of the writes which this server has acknowledged
    * @param syncNanos that of its log, on which the writes of other leaders wait
+   * @param lookupNanos that of its row store's reads of one partition key
    */
-  void adjustLimit(long elapsedNanos, double writeNanos, double syncNanos) {
+  void adjustLimit(long elapsedNanos, double writeNanos, double syncNanos, double lookupNanos) {
     double bytesPerSecond = Arrays.stream(intervalBytes).max().orElse(0) * 1e9 / elapsedNanos;
     Arrays.fill(intervalBytes, 0);
     boolean exceeded =
         writeBaseline.isExceededBy(writeNanos, 0)
-            || syncBaseline.isExceededBy(syncNanos, writeBaseline.meanNanos);
+            || syncBaseline.isExceededBy(syncNanos, writeBaseline.meanNanos)
+            || lookupBaseline.isExceededBy(lookupNanos, writeBaseline.meanNanos);
     if (bytesPerSecond == 0 || limitBytesPerSecond == MIN_BYTES_PER_SECOND) {
       writeBaseline.addSample(writeNanos);
       syncBaseline.addSample(syncNanos);
+      lookupBaseline.addSample(lookupNanos);
     }
     if (exceeded && bytesPerSecond > 0) {
       limitBytesPerSecond =

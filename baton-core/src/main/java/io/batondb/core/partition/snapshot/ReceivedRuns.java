@@ -2,6 +2,7 @@ package io.batondb.core.partition.snapshot;
 
 import io.batondb.core.port.RunImport;
 import io.batondb.core.port.RunInfo;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +22,15 @@ final class ReceivedRuns {
 
   private RunListing listing = new RunListing(0, List.of());
 
-  /** The last slice that was stored, unless it has completed its run. */
-  private RunInfo.@Nullable Slice openSlice;
+  /** The start of the run that was stored last, unless that is complete. */
+  private RunInfo.@Nullable Prefix openRun;
 
+  private final List<ArrivingRuns> readers = new ArrayList<>();
+
+  /** The server whose runs these were before a restart, until they have been verified, or 0. */
+  private int interruptedSenderId;
+
+  private boolean closed;
   private int pendingPageCount;
   private double missingDiskBytes;
 
@@ -32,6 +39,58 @@ final class ReceivedRuns {
 
   ReceivedRuns(RunImport runImport) {
     this.runImport = runImport;
+    interruptedSenderId = runImport.getInterruptedSenderId();
+  }
+
+  /** Returns 0 unless {@link #recoverRuns} must follow the next listing. */
+  int getInterruptedSenderId() {
+    return interruptedSenderId;
+  }
+
+  /** Finds the runs of the listing that have outlasted a restart. */
+  void recoverRuns(Runnable onRecovered, Runnable onDiskFull) {
+    runImport.recoverRuns(
+        listing.getRuns(),
+        prefixes -> {
+          interruptedSenderId = 0;
+          prefixes.forEach(this::recordPrefix);
+          countMissingBytes();
+          onRecovered.run();
+        },
+        onDiskFull);
+  }
+
+  private void recordPrefix(RunInfo.Prefix prefix) {
+    if (prefix.length() == prefix.run().sizeBytes()) {
+      completeIds.add(prefix.run().id());
+    } else {
+      openRun = prefix;
+    }
+  }
+
+  /** Returns the import, which its caller adds to a keyspace or closes. */
+  RunImport takeImport() {
+    closed = true;
+    return runImport;
+  }
+
+  void addReader(ArrivingRuns reader) {
+    readers.add(reader);
+  }
+
+  void removeReader(ArrivingRuns reader) {
+    readers.remove(reader);
+  }
+
+  boolean hasSlices(List<RunInfo.Slice> slices) {
+    return !closed
+        && slices.stream()
+            .allMatch(slice -> slice.offset() + slice.length() <= getReceivedBytes(slice.run()));
+  }
+
+  /** Returns how many bytes of the listing need not be fetched. */
+  long countReceivedBytes() {
+    return listing.getRuns().stream().mapToLong(this::getReceivedBytes).sum();
   }
 
   RunImport getImport() {
@@ -43,17 +102,17 @@ final class ReceivedRuns {
   }
 
   /** Discards the runs that {@code next} lacks. Returns false instead if it is invalid. */
-  boolean trySetListing(RunListing next) {
+  boolean trySetListing(int senderId, RunListing next) {
     Set<Long> runIds = next.getRuns().stream().map(RunInfo::id).collect(Collectors.toSet());
     if (runIds.size() < next.getRuns().size()
         || !next.getRuns().stream().allMatch(runImport::isValid)) {
       return false;
     }
     listing = next;
-    runImport.retainRuns(runIds);
+    runImport.retainRuns(senderId, runIds);
     completeIds.retainAll(runIds);
-    if (openSlice != null && !runIds.contains(openSlice.run().id())) {
-      openSlice = null;
+    if (openRun != null && !runIds.contains(openRun.run().id())) {
+      openRun = null;
     }
     countMissingBytes();
     return true;
@@ -74,9 +133,7 @@ final class ReceivedRuns {
     if (completeIds.contains(run.id())) {
       return run.sizeBytes();
     }
-    return openSlice != null && openSlice.run().id() == run.id()
-        ? openSlice.offset() + openSlice.length()
-        : 0;
+    return openRun != null && openRun.run().id() == run.id() ? openRun.length() : 0;
   }
 
   /** Returns the disk space that the rest of the listing will take. */
@@ -92,9 +149,9 @@ final class ReceivedRuns {
     List<RunInfo> runs = listing.getRuns();
     int start = 0;
     while (start < runs.size()
-        && (openSlice == null
+        && (openRun == null
             ? completeIds.contains(runs.get(start).id())
-            : runs.get(start).id() != openSlice.run().id())) {
+            : runs.get(start).id() != openRun.run().id())) {
       start++;
     }
     int end = start;
@@ -120,10 +177,8 @@ final class ReceivedRuns {
     List<RunInfo.Slice> slices = listing.listSlices(offset, data.length);
     for (RunInfo.Slice slice : slices) {
       missingDiskBytes -= estimateDiskBytes(slice.run(), slice.length());
-      openSlice = slice.isLast() ? null : slice;
-      if (slice.isLast()) {
-        completeIds.add(slice.run().id());
-      }
+      openRun = null;
+      recordPrefix(new RunInfo.Prefix(slice.run(), slice.offset() + slice.length()));
     }
     pendingPageCount++;
     runImport.appendBytes(
@@ -138,5 +193,6 @@ final class ReceivedRuns {
           onStored.accept(corruptIds);
         },
         onDiskFull);
+    readers.forEach(ArrivingRuns::startReads);
   }
 }

@@ -55,6 +55,7 @@ final class SnapshotFetcher {
 
   private enum Phase {
     FETCHING,
+    RECOVERING,
     SYNCING,
     INSTALLING
   }
@@ -73,6 +74,7 @@ final class SnapshotFetcher {
     long pageLimit;
     long offeredAtNanos;
     boolean hasStoredRuns;
+    @Nullable ReceivedRuns runs;
 
     Transfer(int serverId, long id, SnapshotSink sink, StallTimer stallTimer) {
       this.serverId = serverId;
@@ -88,8 +90,10 @@ final class SnapshotFetcher {
   }
 
   SnapshotFetcher(
-      ShardContext context, int partition, CopyThrottle throttle, BooleanSupplier canTakePages) {
-    this.throttle = throttle;
+      ShardContext context, int partition, SnapshotSlots slots, BooleanSupplier canTakePages) {
+    throttle = slots.getThrottle();
+    runs = slots.getInterruptedImports().takeRuns(partition);
+    runsOfferedAtNanos = context.getNanoTime();
     this.context = context;
     this.partition = partition;
     this.canTakePages = canTakePages;
@@ -115,6 +119,29 @@ final class SnapshotFetcher {
     return transfer != null && transfer.cursor.part() == Part.RUNS && !isStalled(transfer)
         ? transfer.sink
         : null;
+  }
+
+  /**
+   * Returns the copy of the other cluster that the group is staging, if this replica fetches it.
+   */
+  ArrivingRuns.@Nullable Copy findArrivingCopy() {
+    return transfer != null
+            && transfer.runs != null
+            && transfer.sink instanceof StandbySink sink
+            && !sink.isRelay()
+            && sink.isReady()
+        ? new ArrivingRuns.Copy(sink.getCopyId(), sink.getHeader(), transfer.runs)
+        : null;
+  }
+
+  /** Returns the server whose runs have outlasted a restart and have had no offer since, or 0. */
+  int getInterruptedSenderId() {
+    return runs == null || transfer != null ? 0 : runs.getInterruptedSenderId();
+  }
+
+  /** Returns whether a part of the next snapshot may have arrived already. */
+  boolean hasRuns() {
+    return runs != null;
   }
 
   /** Returns whether an offer is needed to make progress. */
@@ -162,8 +189,10 @@ final class SnapshotFetcher {
 
   private Transfer startTransfer(int serverId, long snapshotId, SnapshotSink sink) {
     endTransfer();
-    var started =
-        new Transfer(serverId, snapshotId, sink, new StallTimer(context, OFFER_TIMEOUT_MILLIS));
+    long maxStallMillis =
+        sink.isRelay() ? CopyStaging.MAX_RELAY_WAIT_MILLIS : StallTimer.MAX_TIMEOUT_MILLIS;
+    var stallTimer = new StallTimer(context, OFFER_TIMEOUT_MILLIS, maxStallMillis);
+    var started = new Transfer(serverId, snapshotId, sink, stallTimer);
     started.attemptId = context.scheduler().getRandom().nextLong();
     transfer = started;
     return started;
@@ -196,7 +225,7 @@ final class SnapshotFetcher {
 
   private void discardRuns() {
     if (runs != null) {
-      runs.getImport().close();
+      runs.takeImport().close();
       runs = null;
     }
   }
@@ -218,7 +247,10 @@ final class SnapshotFetcher {
 
   void receivePage(PeerMessage.SnapshotPage page) {
     Transfer current = transfer;
-    if (current == null || current.attemptId != page.attemptId() || current.isAtEndOfRange()) {
+    if (current == null
+        || current.attemptId != page.attemptId()
+        || current.isAtEndOfRange()
+        || current.phase != Phase.FETCHING) {
       return;
     }
     if (!current.cursor.equals(page.cursor())) {
@@ -264,24 +296,51 @@ final class SnapshotFetcher {
     }
     RunListing listing = RunListing.tryDecode(ByteBufUtil.getBytes(current.listingPages));
     current.listingPages = Unpooled.buffer();
-    ReceivedRuns received = runs != null ? runs : new ReceivedRuns(context.rowStore().openImport());
+    ReceivedRuns received =
+        runs != null ? runs : new ReceivedRuns(context.rowStore().openImport(partition));
     runs = received;
     runsOfferedAtNanos = context.getNanoTime();
-    if (listing == null || !received.trySetListing(listing)) {
+    if (listing == null || !received.trySetListing(current.serverId, listing)) {
       LOGGER.warn(
           "the list of runs of partition={} from serverId={} is damaged",
           partition,
           current.serverId);
       cancelTransfer();
-      return;
+    } else if (received.getInterruptedSenderId() == 0) {
+      beginRuns(current, received);
+    } else {
+      current.phase = Phase.RECOVERING;
+      received.recoverRuns(
+          () -> finishRecovery(current, received), () -> abortTransfer(CopyFailure.NO_SPACE));
     }
+  }
+
+  private void finishRecovery(Transfer current, ReceivedRuns received) {
+    LOGGER.info(
+        "continuing the snapshot of partition={} after a restart, with keptBytes={} of sizeBytes={}",
+        partition,
+        received.countReceivedBytes(),
+        received.getListing().getSizeBytes());
+    current.phase = Phase.FETCHING;
+    current.stallTimer.recordProgress();
+    runsOfferedAtNanos = context.getNanoTime();
+    if (current.sink.isValid()) {
+      beginRuns(current, received);
+      advance();
+    } else {
+      cancelTransfer();
+    }
+  }
+
+  private void beginRuns(Transfer current, ReceivedRuns received) {
     CopyReservations reservations = context.copyReservations();
     reservations.setReservation(partition, received.getMissingDiskBytes());
     if (!hasDiskSpace(current, reservations.getTotalBytes())) {
       abortTransfer(CopyFailure.NO_SPACE);
       return;
     }
-    current.sink.beginRuns(listing.getMinPosition());
+    current.runs = received;
+    current.sink.beginRuns(received.getListing().getMinPosition());
     startRange(
         current,
         Objects.requireNonNullElse(received.findMissingRange(), new ReceivedRuns.Range(0, 0)));
@@ -341,7 +400,9 @@ final class SnapshotFetcher {
   /** Asks again for the pages that were sent before {@code probe} and have not arrived. */
   void receiveProbe(PeerMessage.SnapshotProbe probe) {
     Transfer current = transfer;
-    if (current == null || current.attemptId != probe.attemptId()) {
+    if (current == null
+        || current.attemptId != probe.attemptId()
+        || current.phase == Phase.RECOVERING) {
       return;
     }
     if (probe.listing()) {
@@ -397,12 +458,13 @@ final class SnapshotFetcher {
     }
     current.phase = Phase.INSTALLING;
     runs = null;
-    current.sink.installRuns(received.getImport(), () -> finishTransfer(current));
+    current.sink.installRuns(received.takeImport(), () -> finishTransfer(current));
   }
 
   private void finishTransfer(Transfer current) {
     endTransfer();
     finished = current;
+    current.runs = null;
     backoff.reset();
     startAttempt(current, Part.END, 0);
   }
@@ -434,7 +496,11 @@ final class SnapshotFetcher {
                 ? 1
                 : windowPages
                     - Math.max(throttledPageCount, runs == null ? 0 : runs.getPendingPageCount()));
-    if (pageLimit <= current.pageLimit || !canTakePages.getAsBoolean()) {
+    // Each request costs both owner threads a message, so one allows a quarter of the window.
+    long minStep = current.cursor.part() == Part.RUNS ? Math.max(1, windowPages / 4) : 1;
+    if ((pageLimit - current.pageLimit < minStep
+            && (pageLimit <= current.pageLimit || current.cursor.pageNumber() < current.pageLimit))
+        || !canTakePages.getAsBoolean()) {
       return false;
     }
     current.pageLimit = pageLimit;

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +41,7 @@ final class SnapshotSender {
   private final SnapshotSlots slots;
   private final DamagedMembers damagedMembers;
   private final CopyStaging staging;
+  private final Supplier<ArrivingRuns.@Nullable Copy> findArrivingCopy;
   private final Map<Receiver, SnapshotSession> sessions = new LinkedHashMap<>();
   private final Map<Receiver, Refusal> refusals = new LinkedHashMap<>();
   private final Map<Long, Delegation> delegationsByMember = new TreeMap<>();
@@ -75,7 +78,9 @@ final class SnapshotSender {
       RemoteLeader remoteLeader,
       SnapshotSlots slots,
       DamagedMembers damagedMembers,
-      CopyStaging staging) {
+      CopyStaging staging,
+      Supplier<ArrivingRuns.@Nullable Copy> findArrivingCopy) {
+    this.findArrivingCopy = findArrivingCopy;
     this.damagedMembers = damagedMembers;
     this.context = context;
     this.raft = raft;
@@ -126,6 +131,9 @@ final class SnapshotSender {
 
   /** Opens the relays that {@link #offerSnapshots} would, without waiting for it. */
   void offerRelays() {
+    if (!sessions.isEmpty() && staging.findHeader() != null) {
+      new LinkedHashMap<>(sessions).forEach(this::replaceIfEarlyRelay);
+    }
     for (Receiver receiver : listRelayReceivers()) {
       if (!sessions.containsKey(receiver)) {
         tryOpenSession(receiver);
@@ -137,10 +145,20 @@ final class SnapshotSender {
     }
   }
 
+  /** The rest of the runs is in the staged keyspace now. It needs no free slot, as it is short. */
+  private void replaceIfEarlyRelay(Receiver receiver, SnapshotSession session) {
+    if (session.isEarlyRelay() && receiver.copyId() == log.getKeyspaces().getStagingId()) {
+      closeSession(receiver);
+      if (session.isInProgress()) {
+        offerSession(receiver, openSession(receiver, getServerId(receiver)));
+      }
+    }
+  }
+
   private List<Receiver> listRelayReceivers() {
     List<Long> memberIds = staging.listWaitingMembers();
     long copyId = log.getKeyspaces().getStagingId();
-    return memberIds.isEmpty()
+    return memberIds.isEmpty() || (staging.findHeader() == null && findArrivingCopy.get() == null)
         ? List.of()
         : memberIds.stream().map(memberId -> new Receiver(memberId, copyId)).toList();
   }
@@ -149,7 +167,7 @@ final class SnapshotSender {
    * After a restart, a recovered group's leader applies the old group's entries again. Every member
    * refuses a snapshot of another incarnation.
    */
-  private boolean canSendOwnRows() {
+  boolean canSendOwnRows() {
     return !log.isDamaged()
         && !raft.isDiverged()
         && !raft.hasLeftGroup()
@@ -213,14 +231,26 @@ final class SnapshotSender {
       return;
     }
     int serverId = getServerId(receiver);
-    if (!log.isMerging() && slots.hasFreeSlot(receiver.isRemote(), serverId)) {
+    if (receiver.isRelay() && staging.findHeader() == null) {
+      openEarlyRelay(receiver, serverId);
+    } else if (!log.isMerging() && slots.hasFreeSlot(receiver.isRemote(), serverId)) {
       openSession(receiver, serverId);
     } else if (delegable) {
       delegateSnapshot(receiver.memberId());
     }
   }
 
-  private void openSession(Receiver receiver, int serverId) {
+  /** It takes no slot, because it mostly waits for the other cluster. */
+  private void openEarlyRelay(Receiver receiver, int serverId) {
+    ArrivingRuns.Copy copy = findArrivingCopy.get();
+    if (copy != null) {
+      var runs = new ArrivingRuns(copy.runs());
+      sessions.put(
+          receiver, new SnapshotSession(context, log, copy.header(), runs, serverId, false, slots));
+    }
+  }
+
+  private SnapshotSession openSession(Receiver receiver, int serverId) {
     LOGGER.info(
         "{} of partition={} at position={} to serverId={}",
         receiver.isRelay() ? "relaying a snapshot" : "sending a snapshot",
@@ -233,12 +263,15 @@ final class SnapshotSender {
             context,
             log,
             receiver.isRelay() ? Objects.requireNonNull(staging.findHeader()) : createHeader(),
-            receiver.isRelay() ? keyspaces.getStaged() : keyspaces.getLive(),
+            context
+                .rowStore()
+                .openSnapshot(receiver.isRelay() ? keyspaces.getStaged() : keyspaces.getLive()),
             serverId,
             receiver.isRemote(),
             slots);
     slots.acquire(session);
     sessions.put(receiver, session);
+    return session;
   }
 
   /** The receiver takes the first offer, and refuses the others. */
@@ -285,7 +318,8 @@ final class SnapshotSender {
       return true;
     }
     if (receiver.isRelay()) {
-      return false;
+      ArrivingRuns.Copy copy = findArrivingCopy.get();
+      return session.isEarlyRelay() && (copy == null || copy.id() != receiver.copyId());
     }
     // A transfer in progress outlasts the log: the next snapshot has only the rows that follow it.
     return session.getIndex() < damagedMembers.getMinIndex(receiver.memberId())

@@ -8,8 +8,8 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.port.CopyFailure;
-import io.batondb.core.port.RowStore;
 import io.batondb.core.port.RunInfo;
+import io.batondb.core.port.RunSource;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
@@ -42,7 +42,7 @@ final class SnapshotSession {
   private final long id;
   private final SnapshotHeader header;
   private final long position;
-  private final RowStore.Snapshot rows;
+  private final RunSource rows;
   private final StallTimer stallTimer;
   private final RoleEntry role;
   private final long epoch;
@@ -86,17 +86,18 @@ final class SnapshotSession {
     }
   }
 
-  /** The caller acquires a slot for the session, which releases it. */
+  /** The session releases {@code rows}, and any slot that the caller acquires for it. */
   SnapshotSession(
       ShardContext context,
       AppliedLog log,
       SnapshotHeader header,
-      int keyspace,
+      RunSource rows,
       int serverId,
       boolean remote,
       SnapshotSlots slots) {
     this.context = context;
     this.header = header;
+    this.rows = rows;
     this.serverId = serverId;
     this.remote = remote;
     this.slots = slots;
@@ -105,8 +106,7 @@ final class SnapshotSession {
     position = log.getHead().position();
     role = log.getHead().role();
     epoch = context.getView().getRoles().epoch();
-    stallTimer = new StallTimer(context, MIN_STALL_TIMEOUT_MILLIS);
-    rows = context.rowStore().openSnapshot(keyspace);
+    stallTimer = new StallTimer(context, MIN_STALL_TIMEOUT_MILLIS, StallTimer.MAX_TIMEOUT_MILLIS);
     usedAtNanos = context.getNanoTime();
   }
 
@@ -120,6 +120,11 @@ final class SnapshotSession {
 
   boolean isRemote() {
     return remote;
+  }
+
+  /** Returns whether it relays runs that this replica has not staged yet. */
+  boolean isEarlyRelay() {
+    return rows instanceof ArrivingRuns;
   }
 
   long getIndex() {
@@ -234,7 +239,7 @@ final class SnapshotSession {
 
   /** The probe follows the pages on their connection. */
   void sendProbe() {
-    if (attempt != null && context.peers().isWritable(serverId, Lane.STREAM)) {
+    if (attempt != null && context.peers().isWritable(serverId, Lane.COPY)) {
       boolean isListing =
           minPosition != null
               && listing == null
@@ -243,7 +248,7 @@ final class SnapshotSession {
           .peers()
           .send(
               serverId,
-              Lane.STREAM,
+              Lane.COPY,
               new PeerMessage.SnapshotProbe(
                   partition, attempt.id, attempt.sentPageNumber, isListing));
     }
@@ -251,7 +256,7 @@ final class SnapshotSession {
 
   private void sendPages() {
     for (Attempt current = attempt; current != null && canStartPage(current); current = attempt) {
-      if (!context.peers().isWritable(serverId, Lane.STREAM)) {
+      if (!context.peers().isWritable(serverId, Lane.COPY)) {
         pauseSending(CONGESTION_DELAY, () -> {});
       } else if (current.cursor.isHeader()) {
         sendHeaderPage(current);
@@ -376,7 +381,7 @@ final class SnapshotSession {
           .peers()
           .send(
               serverId,
-              Lane.STREAM,
+              Lane.COPY,
               new PeerMessage.SnapshotPage(partition, current.id, start, data, last));
     }
   }

@@ -12,6 +12,11 @@ interface SnapshotSink {
     return true;
   }
 
+  /** Returns whether every sender has the same runs, so that none is worth waiting for. */
+  default boolean isRelay() {
+    return false;
+  }
+
   /** Returns the lowest position of the rows that are needed, or 0 if all are. */
   long getMinPosition();
 

@@ -19,7 +19,16 @@ public final class SnapshotSlots {
   private final Set<SnapshotSession> sessions = new HashSet<>();
 
   private final CopyThrottle throttle = new CopyThrottle();
+  private final InterruptedImports interruptedImports;
   private @Nullable Long adjustedAtNanos;
+
+  public SnapshotSlots(ShardContext context) {
+    interruptedImports = new InterruptedImports(context);
+  }
+
+  InterruptedImports getInterruptedImports() {
+    return interruptedImports;
+  }
 
   /** A stalled session counts only against its own receiver, so that it delays no other one. */
   boolean hasFreeSlot(boolean remote, int serverId) {
@@ -44,7 +53,7 @@ public final class SnapshotSlots {
     return throttle;
   }
 
-  /** Runs on every tick of every replica. No application waits for the disks of a Standby. */
+  /** Runs on every tick of every replica. No application waits for the log of a Standby. */
   void adjustThrottleIfDue(ShardContext context) {
     long nowNanos = context.getNanoTime();
     if (adjustedAtNanos == null) {
@@ -55,7 +64,8 @@ public final class SnapshotSlots {
       throttle.adjustLimit(
           nowNanos - adjustedAtNanos,
           metrics.getWriteWindow().takeLatencyNanos(),
-          context.getRole().isOwner() ? syncNanos : Double.NaN);
+          context.getRole().isOwner() ? syncNanos : Double.NaN,
+          metrics.getLookupWindow().takeLatencyNanos());
       adjustedAtNanos = nowNanos;
     }
   }

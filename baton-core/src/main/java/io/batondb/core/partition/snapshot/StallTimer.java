@@ -8,18 +8,20 @@ import io.batondb.core.partition.ShardContext;
  * its own server, during which the other side's messages are queued.
  */
 final class StallTimer {
-  private static final long MAX_TIMEOUT_MILLIS = 60_000;
+  static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   /** A longer interval between two calls is a pause of this server. */
   private static final long MAX_STEP_NANOS = 500_000_000;
 
   private final ShardContext context;
   private final long minTimeoutMillis;
+  private final long maxTimeoutMillis;
   private long updatedAtNanos;
   private long stalledNanos;
   private long durationNanos;
 
-  StallTimer(ShardContext context, long minTimeoutMillis) {
+  StallTimer(ShardContext context, long minTimeoutMillis, long maxTimeoutMillis) {
+    this.maxTimeoutMillis = maxTimeoutMillis;
     this.context = context;
     this.minTimeoutMillis = minTimeoutMillis;
     updatedAtNanos = context.getNanoTime();
@@ -41,6 +43,6 @@ final class StallTimer {
   boolean isExpired() {
     advance();
     return stalledNanos / 1_000_000
-        > Math.clamp(durationNanos / 1_000_000, minTimeoutMillis, MAX_TIMEOUT_MILLIS);
+        > Math.clamp(durationNanos / 1_000_000, minTimeoutMillis, maxTimeoutMillis);
   }
 }

@@ -66,8 +66,13 @@ final class StandbySink implements SnapshotSink {
     return copyId;
   }
 
-  boolean isFromRemoteSender() {
-    return acceptance != null;
+  SnapshotHeader getHeader() {
+    return Objects.requireNonNull(header);
+  }
+
+  @Override
+  public boolean isRelay() {
+    return acceptance == null;
   }
 
   @Override
@@ -103,7 +108,7 @@ final class StandbySink implements SnapshotSink {
   @Override
   public void beginRuns(long minPosition) {
     if (acceptance != null) {
-      header = Objects.requireNonNull(header).withMinPosition(minPosition);
+      header = getHeader().withMinPosition(minPosition);
       copyId = context.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
       acceptance.appendCommand(new LocalCommand.BeginCopy(copyId));
       beginPoint = raft.getLogPoint(raft.getLastIndex());
@@ -132,7 +137,7 @@ final class StandbySink implements SnapshotSink {
 
   @Override
   public void installRuns(RunImport runs, Runnable onFinished) {
-    SnapshotHeader received = Objects.requireNonNull(header);
+    SnapshotHeader received = getHeader();
     log.getKeyspaces()
         .stageRuns(
             runs,

@@ -7,7 +7,7 @@ public final class LatencyWindow {
   private double squareSum;
   private long sampleCount;
 
-  void recordLatency(long nanos) {
+  public void recordLatency(long nanos) {
     squareSum += (double) nanos * nanos;
     sampleCount++;
   }

@@ -27,6 +27,7 @@ public final class StageMetrics {
   private final Map<WriteStage, LatencyHistogram> writeStages = new EnumMap<>(WriteStage.class);
   private final List<Series> allSeries = List.of(owner, fsync, quorum, apply);
   private final LatencyWindow writeWindow = new LatencyWindow();
+  private final LatencyWindow lookupWindow = new LatencyWindow();
   private final Consumer<String> logWarning;
   private long tickCount;
 
@@ -61,6 +62,11 @@ public final class StageMetrics {
   /** Returns the times from the arrival of writes to their acknowledgement, for one reader. */
   public LatencyWindow getWriteWindow() {
     return writeWindow;
+  }
+
+  /** Returns the times that the row store takes for reads of one partition key, for one reader. */
+  public LatencyWindow getLookupWindow() {
+    return lookupWindow;
   }
 
   /** Returns the waits of log entries for this server's disk, for one reader. */

@@ -31,6 +31,7 @@ abstract class LeaderTestBase {
               0,
               () -> 1,
               () -> StandbyWait.NONE,
+              () -> false,
               () -> server.scheduler.execute(this::flushLog)));
   final AppliedLog log =
       new AppliedLog(

@@ -22,7 +22,7 @@ class ApplyPacerTest implements AppliedLog.Listener {
   private final ShardContext context = server.shardContext;
   private final Membership membership = new Membership(List.of(1L, 2L, 3L), List.of());
   private final PeerRaftHost host =
-      new PeerRaftHost(context, 0, () -> 1, () -> StandbyWait.NONE, () -> {});
+      new PeerRaftHost(context, 0, () -> 1, () -> StandbyWait.NONE, () -> false, () -> {});
   private final RaftNode raft =
       new RaftNode(0, 1, membership, context.settings().raft(), context.logStore(), host);
   private final AppliedLog log = new AppliedLog(0, raft, context, this);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class CopyThrottleTest {
   private static final long BYTES_PER_SECOND = 1000;
+  private static final long CREDIT_MILLIS = 8;
   private static final double MEBIBYTE = 1 << 20;
 
   private final CopyThrottle throttle = new CopyThrottle();
@@ -26,22 +27,22 @@ class CopyThrottleTest {
   @Test
   void pageWaitsForTheBytesBeforeIt() {
     assertThat(reservePage(TO_OWN_CLUSTER, 500, -100)).isZero();
-    assertThat(reservePage(TO_OWN_CLUSTER, 250, 0)).hasMillis(400);
-    assertThat(reservePage(TO_OWN_CLUSTER, 250, 0)).hasMillis(650);
+    assertThat(reservePage(TO_OWN_CLUSTER, 250, 0)).hasMillis(400 - CREDIT_MILLIS);
+    assertThat(reservePage(TO_OWN_CLUSTER, 250, 0)).hasMillis(650 - CREDIT_MILLIS);
   }
 
   @Test
-  void idlePeriodEarnsNoCredit() {
+  void idlePeriodEarnsOnlyTheCreditForLateTimers() {
     assertThat(reservePage(TO_OWN_CLUSTER, 500, 0)).isZero();
     assertThat(reservePage(TO_OWN_CLUSTER, 500, 60_000)).isZero();
-    assertThat(reservePage(TO_OWN_CLUSTER, 500, 60_000)).hasMillis(500);
+    assertThat(reservePage(TO_OWN_CLUSTER, 500, 60_000)).hasMillis(500 - CREDIT_MILLIS);
   }
 
   @Test
   void eachClusterHasItsOwnRate() {
     assertThat(reservePage(TO_OTHER_CLUSTER, 500, 0)).isZero();
     assertThat(reservePage(TO_OWN_CLUSTER, 500, 0)).isZero();
-    assertThat(reservePage(TO_OTHER_CLUSTER, 500, 0)).hasMillis(500);
+    assertThat(reservePage(TO_OTHER_CLUSTER, 500, 0)).hasMillis(500 - CREDIT_MILLIS);
   }
 
   /** Copies for 100 s at up to {@code maxRate}, and returns the mean rate. Rates are in MiB/s. */
@@ -52,7 +53,10 @@ class CopyThrottleTest {
       double rate = Math.min(maxRate, throttle.getLimitBytesPerSecond() / MEBIBYTE);
       var _ = throttle.reservePage(RECEIVED, (int) (rate * MEBIBYTE / 4), Long.MAX_VALUE, 0);
       throttle.adjustLimit(
-          CopyThrottle.INTERVAL_NANOS, 1e6 * computeLatencyMillis.applyAsDouble(rate), Double.NaN);
+          CopyThrottle.INTERVAL_NANOS,
+          1e6 * computeLatencyMillis.applyAsDouble(rate),
+          Double.NaN,
+          Double.NaN);
       rateSum += rate;
     }
     return rateSum / intervalCount;
@@ -88,16 +92,32 @@ class CopyThrottleTest {
   @Test
   void slowerSyncMattersOnlyInProportionToTheWrites() {
     for (int count = 0; count < 10; count++) {
-      throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, 40e6, 2e6);
+      throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, 40e6, 2e6, Double.NaN);
     }
     long limit = throttle.getLimitBytesPerSecond();
 
     var _ = reservePage(RECEIVED, (int) (limit / 4), 0);
-    throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, 40e6, 6e6);
+    throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, 40e6, 6e6, Double.NaN);
     assertThat(throttle.getLimitBytesPerSecond()).isGreaterThan(limit);
 
     var _ = reservePage(RECEIVED, (int) (limit / 4), 0);
-    throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, 40e6, 12e6);
+    throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, 40e6, 12e6, Double.NaN);
+    assertThat(throttle.getLimitBytesPerSecond()).isLessThan(limit);
+  }
+
+  @Test
+  void slowerLookupsLowerTheLimitOfAServerWithoutWrites() {
+    for (int count = 0; count < 10; count++) {
+      throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, Double.NaN, Double.NaN, 1e6);
+    }
+    long limit = throttle.getLimitBytesPerSecond();
+
+    var _ = reservePage(TO_OWN_CLUSTER, (int) (limit / 4), 0);
+    throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, Double.NaN, Double.NaN, 1.4e6);
+    assertThat(throttle.getLimitBytesPerSecond()).isGreaterThan(limit);
+
+    var _ = reservePage(TO_OWN_CLUSTER, (int) (limit / 4), 0);
+    throttle.adjustLimit(CopyThrottle.INTERVAL_NANOS, Double.NaN, Double.NaN, 2e6);
     assertThat(throttle.getLimitBytesPerSecond()).isLessThan(limit);
   }
 

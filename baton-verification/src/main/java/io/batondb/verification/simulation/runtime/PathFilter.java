@@ -25,10 +25,12 @@ public interface PathFilter {
     return between(group, group.negate());
   }
 
-  /** CLIENT also selects GATEWAY. */
+  /** CLIENT also selects GATEWAY, and STREAM also selects COPY. */
   default PathFilter restrictToLane(Lane selectedLane) {
     return (source, destination, lane) ->
-        (lane == selectedLane || (selectedLane == Lane.CLIENT && lane.isClient()))
+        (lane == selectedLane
+                || (selectedLane == Lane.CLIENT && lane.isClient())
+                || (selectedLane == Lane.STREAM && lane == Lane.COPY))
             && matches(source, destination, lane);
   }
 }

@@ -20,9 +20,9 @@ public final class DiskImage {
   private final Map<Integer, GroupLog> logs = new TreeMap<>();
   private final Map<Integer, PartitionRows> rows = new TreeMap<>();
   private final Map<Integer, byte[]> states = new TreeMap<>();
+  private final Map<Integer, ImportedRuns> importsByPartition = new TreeMap<>();
 
   private long logSequence;
-  private long importedRowCount;
   private @Nullable DiskIdentity identity;
 
   /** Returns a copy of the files, which the production log recognizes by their inodes. */
@@ -109,18 +109,14 @@ public final class DiskImage {
     return states.values().stream().mapToLong(state -> state.length).sum();
   }
 
-  void addImportedRows(long rowCount) {
-    importedRowCount += rowCount;
-  }
-
-  /** Deletes the received runs that belong to no keyspace, as a start does. */
-  void removeImportedRows() {
-    importedRowCount = 0;
+  /** Returns the received runs that belong to no keyspace, by partition. A copy has none. */
+  Map<Integer, ImportedRuns> getImports() {
+    return importsByPartition;
   }
 
   /** Returns the number of rows and tombstones in all keyspaces and imports. */
   public long countRows() {
-    return importedRowCount
+    return importsByPartition.values().stream().mapToLong(ImportedRuns::countRows).sum()
         + rows.values().stream().mapToLong(keyspace -> keyspace.getRows().size()).sum();
   }
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class SimulatedRowStore implements RowStore {
   private final DiskImage memory;
   private final Queue<UncheckpointedChange> uncheckpointedRows = new ArrayDeque<>();
   private final Set<Integer> detectedKeyspaces = new TreeSet<>();
+  private Map<Integer, RunImport> interruptedImports = new TreeMap<>();
   private boolean checkpointing;
   private long bufferedRowCount;
 
@@ -51,7 +53,10 @@ public final class SimulatedRowStore implements RowStore {
     this.process = process;
     this.disk = disk;
     this.observer = observer;
-    disk.getImage().removeImportedRows();
+    Map<Integer, ImportedRuns> imports = disk.getImage().getImports();
+    imports.values().forEach(files -> files.applyCrash(process.getRandom()));
+    imports.values().removeIf(files -> files.bytesByRun.isEmpty());
+    imports.forEach((partition, files) -> interruptedImports.put(partition, createImport(files)));
     memory = disk.getImage().createBlockImage();
   }
 
@@ -183,8 +188,21 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
-  public RunImport openImport() {
-    return new SimulatedRunImport(process, disk, this::fillKeyspace);
+  public RunImport openImport(int partition) {
+    var files = new ImportedRuns();
+    disk.getImage().getImports().put(partition, files);
+    return createImport(files);
+  }
+
+  @Override
+  public Map<Integer, RunImport> takeInterruptedImports() {
+    Map<Integer, RunImport> imports = interruptedImports;
+    interruptedImports = Map.of();
+    return imports;
+  }
+
+  private RunImport createImport(ImportedRuns files) {
+    return new SimulatedRunImport(process, disk, files, this::fillKeyspace);
   }
 
   private void fillKeyspace(int keyspace, List<StoredRow> added) {

@@ -9,14 +9,13 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Received runs, whose rows take disk space. */
@@ -24,20 +23,25 @@ final class SimulatedRunImport implements RunImport {
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
   private final BiConsumer<Integer, List<StoredRow>> addRows;
-  private final Map<Long, List<StoredRow>> rowsByRun = new HashMap<>();
-  private final ByteBuf incompleteBytes = Unpooled.buffer();
+  private final ImportedRuns files;
+  private final int interruptedSenderId;
   private final Queue<Runnable> pendingCallbacks = new ArrayDeque<>();
-  private @Nullable RunInfo incompleteRun;
   private @Nullable List<RunInfo> syncedRuns;
-  private long rowCount;
+  private boolean verified;
   private boolean closed;
 
   /** {@code addRows} writes rows to an empty keyspace. */
   SimulatedRunImport(
-      SimulatedProcess process, SimulatedDisk disk, BiConsumer<Integer, List<StoredRow>> addRows) {
+      SimulatedProcess process,
+      SimulatedDisk disk,
+      ImportedRuns files,
+      BiConsumer<Integer, List<StoredRow>> addRows) {
     this.process = process;
     this.disk = disk;
+    this.files = files;
     this.addRows = addRows;
+    interruptedSenderId = files.senderId;
+    verified = interruptedSenderId == 0;
   }
 
   @Override
@@ -51,49 +55,97 @@ final class SimulatedRunImport implements RunImport {
   }
 
   @Override
+  public int getInterruptedSenderId() {
+    return interruptedSenderId;
+  }
+
+  @Override
+  public void recoverRuns(
+      List<RunInfo> runs, Consumer<List<RunInfo.Prefix>> onRecovered, Runnable onDiskFull) {
+    if (verified) {
+      throw new IllegalStateException("the import was not interrupted, or is recovered");
+    }
+    retainRuns(files.senderId, runs.stream().map(RunInfo::id).collect(Collectors.toSet()));
+    var prefixes = new ArrayList<RunInfo.Prefix>();
+    for (RunInfo run : runs) {
+      ByteBuf data = findBytes(run);
+      if (data != null && (isIncomplete(run) || isIntact(run))) {
+        prefixes.add(new RunInfo.Prefix(run, data.readableBytes()));
+      } else {
+        files.bytesByRun.remove(run.id());
+      }
+    }
+    completeInOrder(() -> {
+      verified = true;
+      onRecovered.accept(prefixes);
+    });
+  }
+
+  private @Nullable ByteBuf findBytes(RunInfo run) {
+    ImportedRuns.Bytes bytes = files.bytesByRun.get(run.id());
+    return bytes == null ? null : bytes.data();
+  }
+
+  private byte[] getBytes(RunInfo run) {
+    return ByteBufUtil.getBytes(Objects.requireNonNull(findBytes(run)));
+  }
+
+  private boolean isIncomplete(RunInfo run) {
+    return files.incompleteRun != null && files.incompleteRun.id() == run.id();
+  }
+
+  private boolean isIntact(RunInfo run) {
+    return SimulatedRuns.isIntact(run, getBytes(run));
+  }
+
+  private void requireVerified() {
+    if (!verified) {
+      throw new IllegalStateException("the interrupted import is not recovered");
+    }
+  }
+
+  @Override
   public void appendBytes(
       List<RunInfo.Slice> slices, byte[] data, Consumer<List<Long>> onStored, Runnable onDiskFull) {
+    requireVerified();
     var corruptIds = new ArrayList<Long>();
     int offset = 0;
     for (RunInfo.Slice slice : slices) {
       RunInfo run = slice.run();
       if (slice.offset() == 0) {
-        incompleteRun = run;
-        incompleteBytes.clear();
+        files.startRun(run);
       }
-      if (incompleteRun == null
-          || incompleteRun.id() != run.id()
-          || incompleteBytes.readableBytes() != slice.offset()) {
+      ByteBuf stored = findBytes(run);
+      if (stored == null || !isIncomplete(run) || stored.readableBytes() != slice.offset()) {
         throw new IllegalArgumentException(
             "offset=%d of runId=%d does not continue the previous slice"
                 .formatted(slice.offset(), run.id()));
       }
-      incompleteBytes.writeBytes(data, offset, slice.length());
+      stored.writeBytes(data, offset, slice.length());
       offset += slice.length();
-      if (slice.isLast()) {
-        incompleteRun = null;
-        byte[] bytes = ByteBufUtil.getBytes(incompleteBytes);
-        if (SimulatedRuns.isIntact(run, bytes)) {
-          rowsByRun.put(run.id(), SimulatedRuns.decodeRows(run.tableId(), bytes));
-        } else {
-          corruptIds.add(run.id());
-        }
+      if (slice.isLast() && isIntact(run)) {
+        files.incompleteRun = null;
+      } else if (slice.isLast()) {
+        files.discardIncompleteRun();
+        corruptIds.add(run.id());
       }
     }
-    updateRowCount();
     completeInOrder(disk.getUsableRowBytes() < 0 ? onDiskFull : () -> onStored.accept(corruptIds));
   }
 
-  private void updateRowCount() {
-    long nextCount = rowsByRun.values().stream().mapToLong(List::size).sum();
-    if (incompleteRun != null) {
-      nextCount +=
-          (long) SimulatedRuns.getRowCount(incompleteRun)
-              * incompleteBytes.readableBytes()
-              / incompleteRun.sizeBytes();
+  @Override
+  public void readRuns(List<RunInfo.Slice> slices, Consumer<byte[]> onRead, Runnable onMissing) {
+    requireVerified();
+    ByteBuf output = Unpooled.buffer();
+    for (RunInfo.Slice slice : slices) {
+      ByteBuf stored = findBytes(slice.run());
+      if (stored == null || stored.readableBytes() < slice.offset() + slice.length()) {
+        completeInOrder(onMissing);
+        return;
+      }
+      output.writeBytes(stored, (int) slice.offset(), slice.length());
     }
-    disk.getImage().addImportedRows(nextCount - rowCount);
-    rowCount = nextCount;
+    completeInOrder(() -> onRead.accept(ByteBufUtil.getBytes(output)));
   }
 
   private void completeInOrder(Runnable callback) {
@@ -112,19 +164,20 @@ final class SimulatedRunImport implements RunImport {
   }
 
   @Override
-  public void retainRuns(Set<Long> runIds) {
-    rowsByRun.keySet().retainAll(runIds);
-    if (incompleteRun != null && !runIds.contains(incompleteRun.id())) {
-      incompleteRun = null;
+  public void retainRuns(int senderId, Set<Long> runIds) {
+    files.senderId = senderId;
+    files.bytesByRun.keySet().retainAll(runIds);
+    if (files.incompleteRun != null && findBytes(files.incompleteRun) == null) {
+      files.incompleteRun = null;
     }
-    updateRowCount();
   }
 
   @Override
   public void syncRuns(List<RunInfo> runs, Runnable onSynced, Consumer<CopyFailure> onFailure) {
-    incompleteRun = null;
+    requireVerified();
+    files.discardIncompleteRun();
     syncedRuns = null;
-    if (!runs.stream().allMatch(run -> rowsByRun.containsKey(run.id()))) {
+    if (!runs.stream().allMatch(run -> findBytes(run) != null && isIntact(run))) {
       throw new IllegalArgumentException("a run of runCount=" + runs.size() + " is incomplete");
     }
     completeInOrder(() -> {
@@ -140,7 +193,7 @@ final class SimulatedRunImport implements RunImport {
     }
     List<StoredRow> rows =
         syncedRuns.stream()
-            .flatMap(run -> Objects.requireNonNull(rowsByRun.get(run.id())).stream())
+            .flatMap(run -> SimulatedRuns.decodeRows(run.tableId(), getBytes(run)).stream())
             .toList();
     close();
     addRows.accept(keyspace, rows);
@@ -151,6 +204,7 @@ final class SimulatedRunImport implements RunImport {
   public void close() {
     closed = true;
     pendingCallbacks.clear();
-    retainRuns(Set.of());
+    files.bytesByRun.clear();
+    disk.getImage().getImports().values().remove(files);
   }
 }
