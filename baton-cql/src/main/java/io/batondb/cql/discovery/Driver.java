@@ -10,7 +10,7 @@ public enum Driver {
   NODE(Duration.ofSeconds(11), Departure.REMOVAL),
   PYTHON(Duration.ofSeconds(9), Departure.REFUSAL),
   GO(Duration.ofMillis(1800), Departure.ALIAS),
-  OTHER(Duration.ofMillis(1800), Departure.CLOSE);
+  OTHER(Duration.ofMillis(1800), Departure.REFUSAL);
 
   /** What makes a driver leave a stopping server without failing a request. */
   public enum Departure {
@@ -25,9 +25,7 @@ public enum Driver {
      * Its list gets a second host with the server's address. It cannot connect to that, and stops
      * selecting the address, but keeps its connections. A removal would fail their requests.
      */
-    ALIAS,
-    /** Each connection is closed while it has no request. */
-    CLOSE
+    ALIAS
   }
 
   private final Duration timeout;

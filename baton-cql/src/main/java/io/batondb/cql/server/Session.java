@@ -109,7 +109,7 @@ final class Session implements FrameHandler.Listener {
         sendResponse(frame.streamId, new Ready());
       } else if (frame.message instanceof Register register) {
         registerEvents(frame.streamId, register.eventTypes);
-      } else if (closingWhenIdle && driver.getDeparture() == Driver.Departure.REFUSAL) {
+      } else if (closingWhenIdle) {
         sendResponse(
             frame.streamId, new Error(ErrorCode.IS_BOOTSTRAPPING, "the server is stopping"));
       } else {
@@ -204,7 +204,7 @@ final class Session implements FrameHandler.Listener {
     }
   }
 
-  /** Closes the connection as soon as it has no request in progress. */
+  /** Refuses new requests, and closes the connection once the others have been answered. */
   void closeWhenIdle() {
     closingWhenIdle = true;
     if (pendingCount == 0) {
