@@ -6,6 +6,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.WriteResult;
+import io.batondb.core.common.LeaseGrant;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.Receipt;
@@ -19,9 +20,11 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
@@ -158,6 +161,28 @@ class RecoveryScenarioTest {
     LossReport.Range range = cluster.getStoredLossReport(2).partitions().getFirst();
     assertThat(results).allMatch(result -> result.receipt().position() > range.cutPosition());
     assertThat(range.knownPosition()).isGreaterThanOrEqualTo(range.cutPosition() + 50);
+  }
+
+  /** The server of an empty seed creates that replica only while the placement lists it. */
+  @SeededTest
+  void drainDoesNotMoveTheSeedOfARecovery(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    List<SimulatedServer> replicas = pair.getReplicas(EAST, 0);
+    replicas.subList(1, 3).forEach(RecoveryScenarioTest::restartOnEmptyDisk);
+    simulation.runFor(SETTLE_TIME);
+    assertThat(requestRecovery(simulation, EAST).started()).isTrue();
+
+    simulation.awaitResult(
+        simulation.getOperator().drainServer(replicas.getFirst().getInfo().name()));
+    simulation.runFor(Duration.ofMillis(LeaseGrant.DURATION_MILLIS).minusSeconds(1));
+
+    assertThat(pair.getReplicas(EAST, 0)).contains(replicas.getFirst());
+    simulation.runUntil(
+        "the replica had moved", () -> !pair.getReplicas(EAST, 0).contains(replicas.getFirst()));
+    switchOverAndVerify(simulation);
   }
 
   /** See journal/random-seed-failures.md. */

@@ -214,7 +214,7 @@ public final class Balancer {
                 .toList());
       }
     }
-    List<List<Integer>> placement =
+    List<List<Integer>> planned =
         MovePlanner.planPlacement(
             topology,
             context.getCluster(),
@@ -225,7 +225,13 @@ public final class Balancer {
                 hotPartitions,
                 detector.findPersistentlyHotPartitions(),
                 Set.copyOf(fullAtMillisByServerId.keySet())));
-    if (!placement.equals(topology.getPlacement(context.getCluster()))) {
+    List<List<Integer>> current = topology.getPlacement(context.getCluster());
+    // The planner takes even a moving partition off a vacated server.
+    List<List<Integer>> placement =
+        IntStream.range(0, planned.size())
+            .mapToObj(partition -> (isBeingRecovered(partition) ? current : planned).get(partition))
+            .toList();
+    if (!placement.equals(current)) {
       LOGGER.info(
           "changing the placement of cluster={}; vacated serverIds={}, hot partitions={}",
           context.getCluster(),
