@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.protocol.BackupSettings;
+
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -210,6 +212,28 @@ final class BackupScenarioTest extends BackupFixture {
     assertThat(result.ranges()).hasSizeGreaterThan(1);
     assertExactRestore(startMillis);
     assertExactRestores(result.ranges().getLast(), 1);
+  }
+
+  /** No leadership lasts for as long as a writer waits for the Active's leader to fill the gap. */
+  @SeededTest
+  void backupContinuesAfterAGapAlthoughItsLeaderKeepsChanging(long seed) {
+    startUnderLoad(Scenario.createWithLogBudget(seed, 1 << 16));
+    backups.startBackup(new BackupSettings(LOCATION, DAY, DAY, Duration.ofSeconds(5)));
+    locations.cutOff(_ -> true);
+    simulation.runFor(Duration.ofSeconds(40));
+    simulation.stopWorkloads();
+    locations.cutOff(_ -> false);
+    long endMillis = getTimeMillis();
+    SimulatedServer preferred = simulation.getPair().getReplicas(WEST, 0).getFirst();
+
+    for (int round = 0; round < 4; round++) {
+      Scenario.stopGracefully(simulation, List.of(preferred));
+      simulation.runFor(Duration.ofSeconds(8));
+      preferred.start();
+      simulation.runFor(Duration.ofSeconds(12));
+    }
+
+    assertThat(backups.getStatus().getRestorePointMillis()).isGreaterThan(endMillis);
   }
 
   /** Without a Standby, the Active uploads writes that only it has. */

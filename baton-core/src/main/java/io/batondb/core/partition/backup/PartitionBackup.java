@@ -70,7 +70,6 @@ public final class PartitionBackup {
   private long storedTimeMillis;
   private long flushTimeMillis;
   private long nextListingAtMillis;
-  private long truncatedAtMillis = -1;
   private long unfinishedPartCount;
   private boolean awaitsFormerLeader;
   private boolean listing;
@@ -209,7 +208,6 @@ public final class PartitionBackup {
     unfinishedPartCount = 0;
     writerStalled = false;
     listingError = null;
-    truncatedAtMillis = -1;
     nextListingAtMillis = context.getMonotonicMillis() + START_DELAY_MILLIS;
   }
 
@@ -245,7 +243,6 @@ public final class PartitionBackup {
         && current.isConfirmed()) {
       storedPosition = current.getPosition();
       storedTimeMillis = current.getTimeMillis();
-      truncatedAtMillis = -1;
     }
     TimeRange range = current.findRange();
     if (range != null && ranges != null && current.isConfirmed()) {
@@ -390,13 +387,10 @@ public final class PartitionBackup {
             && (start.point().epoch() < current.epoch() || context.getRole() == Role.ACTIVE));
     SegmentChain.Start start = fallbacks.poll();
     long nowMillis = context.getMonotonicMillis();
-    if (truncated && truncatedAtMillis < 0) {
-      truncatedAtMillis = nowMillis;
-    }
     boolean awaitsOtherLeader =
         truncated
             && context.getRole() == Role.STANDBY
-            && nowMillis - truncatedAtMillis
+            && uploads.recordTruncation(log.getPartition(), storedPosition)
                 < HANDOVER_INTERVAL_COUNT * settings.uploadIntervalMillis();
     if (start == null && current.writer() && !awaitsOtherLeader && getUploadablePosition() > 0) {
       if (truncated) {

@@ -5,7 +5,9 @@ import io.batondb.core.port.BackupStorage;
 import io.batondb.protocol.BackupLocation;
 import io.batondb.protocol.BatonException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,8 +31,11 @@ final class Uploads {
   private final WorkQueue pruningQueue;
   private final CatalogUploader catalogs;
   private final List<FormerChain> formerChains = new ArrayList<>();
+  private final Map<Integer, Truncation> truncationsByPartition = new HashMap<>();
   private long byteCount;
   private long failureCount;
+
+  private record Truncation(long storedPosition, long foundAtMillis) {}
 
   private record FormerChain(SegmentChain chain, BooleanSupplier isInScope) {}
 
@@ -46,6 +51,20 @@ final class Uploads {
 
   ShardContext getContext() {
     return context;
+  }
+
+  /**
+   * Records that this server's log does not continue the backup of {@code partition} at {@code
+   * storedPosition}, and returns for how long that has been known, also to earlier leaderships.
+   */
+  long recordTruncation(int partition, long storedPosition) {
+    long nowMillis = context.getMonotonicMillis();
+    Truncation known = truncationsByPartition.get(partition);
+    if (known == null || known.storedPosition() != storedPosition) {
+      known = new Truncation(storedPosition, nowMillis);
+      truncationsByPartition.put(partition, known);
+    }
+    return nowMillis - known.foundAtMillis();
   }
 
   WorkQueue getStreamQueue() {
