@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -112,9 +113,15 @@ public final class UpdateHistory {
 
   /** Returns the first violation of each partition key. {@code reports} must be exact. */
   public List<Violation> findViolations(List<LossReport> reports) {
+    return findViolations(reports, _ -> true);
+  }
+
+  /** Like {@link #findViolations(List)}, if {@code reports} are exact only for some keys. */
+  public List<Violation> findViolations(List<LossReport> reports, Predicate<Object> isChecked) {
     var violations = new ArrayList<>(recordedViolations);
-    callsByParcel.values().stream()
-        .map(calls -> findViolation(calls, reports))
+    callsByParcel.entrySet().stream()
+        .filter(parcel -> isChecked.test(parcel.getKey()))
+        .map(parcel -> findViolation(parcel.getValue(), reports))
         .filter(Objects::nonNull)
         .forEach(violations::add);
     return violations;

@@ -50,10 +50,11 @@ public final class RandomScenario {
   private static final int UPGRADE_SEED_DIVISOR = 5;
 
   /**
-   * The seeds with the remainder 3 have conditional and partial writes, unless they have accidents.
+   * The seeds with the remainder 3 have an {@link UpdateWorkload}, and those with the remainder 5 a
+   * {@link BackupWorkload}. The divisor 1 gives every seed both.
    */
-  private static final int UPDATE_SEED_DIVISOR =
-      Integer.getInteger("batondb.simulation.updateSeedDivisor", 7);
+  private static final int FEATURE_SEED_DIVISOR =
+      Integer.getInteger("batondb.simulation.featureSeedDivisor", 7);
 
   /** Seeds from here on have client churn. It would change the schedule of the regression seeds. */
   static final long FIRST_CHURN_SEED = 1_000_000_000;
@@ -90,9 +91,7 @@ public final class RandomScenario {
    * gateways.
    */
   public static Result runSeed(long seed, List<Fault> accidents) {
-    boolean hasUpdates = (seed - 3) % UPDATE_SEED_DIVISOR == 0 && accidents.isEmpty();
-    return runSeed(
-        seed, accidents, seed % 2 == 0 ? PathChoice.DIRECT : PathChoice.GATEWAYS, hasUpdates);
+    return runSeed(seed, accidents, seed % 2 == 0 ? PathChoice.DIRECT : PathChoice.GATEWAYS, true);
   }
 
   /** Runs {@code seed} with clients that take the path of {@code pathChoice}. */
@@ -101,10 +100,10 @@ public final class RandomScenario {
   }
 
   private static Result runSeed(
-      long seed, List<Fault> accidents, PathChoice pathChoice, boolean hasUpdates) {
+      long seed, List<Fault> accidents, PathChoice pathChoice, boolean hasFeatures) {
     var events = new EventQueue(seed);
     try {
-      return runPhases(events, seed, accidents, pathChoice, hasUpdates);
+      return runPhases(events, seed, accidents, pathChoice, hasFeatures);
     } catch (AssertionError | RuntimeException e) {
       events.logEvent("failed");
       throw new AssertionError(
@@ -117,13 +116,17 @@ public final class RandomScenario {
       long seed,
       List<Fault> accidents,
       PathChoice pathChoice,
-      boolean hasUpdates) {
+      boolean hasFeatures) {
     DeploymentSettings settings = DeploymentSettings.drawSettings(events);
     boolean churn = seed >= FIRST_CHURN_SEED;
     var simulation =
         new Simulation(
             events,
             churn ? settings.withNode(settings.node().withCursors(CHURN_SETTINGS)) : settings);
+    BackupWorkload backup =
+        hasFeatures && (seed - 5) % FEATURE_SEED_DIVISOR == 0
+            ? new BackupWorkload(simulation)
+            : null;
     if (churn) {
       simulation
           .getWorkloads()
@@ -137,7 +140,7 @@ public final class RandomScenario {
             .getWorkloads()
             .startAllPaths(events.drawDuration(300, 20_000), events.drawDuration(30, 200));
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
-    if (hasUpdates) {
+    if (hasFeatures && (seed - 3) % FEATURE_SEED_DIVISOR == 0) {
       var _ =
           new UpdateWorkload(
               simulation.getDeployment(),
@@ -187,6 +190,9 @@ public final class RandomScenario {
       IntactMajorityCheck.requireResumption(simulation, events);
     }
     simulation.finishAndVerify();
+    if (backup != null) {
+      backup.verifyRestores();
+    }
 
     History history = simulation.getHistory();
     return new Result(

@@ -353,7 +353,13 @@ public final class Simulation {
         replayLoss(report);
       }
     }
+    sideWorkloads.forEach(workload -> workload.exemptPartitions(findExemptPartitions()));
     sideWorkloads.forEach(workload -> awaitResult(workload.finish()));
+  }
+
+  /** See {@link OverreportedLosses#findPartitions}. */
+  Set<Integer> findExemptPartitions() {
+    return overreportedLosses.findPartitions();
   }
 
   /** For a scenario that forks a stream, and so cannot use {@link #finishAndVerify}. */

@@ -2,10 +2,6 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.client.ClientCore;
-import io.batondb.client.Page;
-import io.batondb.client.ReadOptions;
-import io.batondb.producer.Router;
 import io.batondb.producer.backup.BackupSession;
 import io.batondb.producer.backup.BackupStatus;
 import io.batondb.producer.backup.Backups;
@@ -13,9 +9,8 @@ import io.batondb.producer.backup.Restores;
 import io.batondb.protocol.BackupLocation;
 import io.batondb.protocol.BackupSettings;
 import io.batondb.protocol.cluster.Problem;
-import io.batondb.protocol.message.BackupRequest;
 import io.batondb.protocol.message.TimeRange;
-import io.batondb.verification.simulation.check.RowTimeline;
+import io.batondb.verification.simulation.workload.RowTimeline;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.SimulatedBackupLocations;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -23,9 +18,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated pair with a backup, and the rows that its restores must give. */
@@ -36,7 +28,7 @@ abstract class BackupFixture {
 
   Simulation simulation;
   SimulatedBackupLocations locations;
-  BackupSession session;
+  SimulatedBackupSession session;
   Backups backups;
   private RowTimeline timeline;
   private int restoreCount;
@@ -49,35 +41,8 @@ abstract class BackupFixture {
     backups = new Backups(session);
   }
 
-  BackupSession openSession(SimulatedPair pair) {
-    Router router =
-        pair.startRouter(
-            simulation.getDeployment().addClientMachine("backup", "office").startProcess(), null);
-    return new BackupSession() {
-      @Override
-      public Router getRouter() {
-        return router;
-      }
-
-      @Override
-      public Duration getTimeout() {
-        return Simulation.PROGRESS_TIMEOUT;
-      }
-
-      @Override
-      public <T> T awaitResult(CompletableFuture<T> future) {
-        try {
-          return simulation.awaitResult(future, Duration.ofMinutes(10));
-        } catch (CompletionException exception) {
-          throw (RuntimeException) exception.getCause();
-        }
-      }
-
-      @Override
-      public void reportProgress(String text) {
-        simulation.getDeployment().getEvents().logEvent(text);
-      }
-    };
+  SimulatedBackupSession openSession(SimulatedPair pair) {
+    return new SimulatedBackupSession(simulation, pair);
   }
 
   BackupStatus startBackup() {
@@ -90,9 +55,7 @@ abstract class BackupFixture {
   }
 
   long getTimeMillis() {
-    return session
-        .callServer(new BackupRequest.GetProgress(0), BackupRequest.Progress.class)
-        .timeMillis();
+    return session.getTimeMillis();
   }
 
   NavigableMap<String, byte[]> getObjects() {
@@ -113,18 +76,7 @@ abstract class BackupFixture {
   }
 
   Map<String, String> readValues(BackupSession target, String table) {
-    var client = new ClientCore(target.getRouter(), Simulation.PROGRESS_TIMEOUT);
-    var values = new TreeMap<String, String>();
-    String pageToken = null;
-    do {
-      Page page =
-          simulation.awaitResult(client.scan(table, ReadOptions.STRONG.withPageToken(pageToken)));
-      page.rows().stream()
-          .map(RowKey::toEntry)
-          .forEach(entry -> values.put(entry.key(), entry.value()));
-      pageToken = page.nextPageToken();
-    } while (pageToken != null);
-    return values;
+    return SimulatedBackupSession.readValues(target, table);
   }
 
   Map<String, String> computeValues(long timeMillis) {

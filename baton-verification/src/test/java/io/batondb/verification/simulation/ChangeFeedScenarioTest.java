@@ -1,6 +1,8 @@
 package io.batondb.verification.simulation;
 
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.workload.ChangeConsumer.SETTINGS;
+import static io.batondb.verification.simulation.workload.ChangeConsumer.describeChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,23 +11,20 @@ import io.batondb.client.ChangeOptions;
 import io.batondb.client.ChangePage;
 import io.batondb.client.ChangeRead;
 import io.batondb.client.ClientCore;
-import io.batondb.client.Futures;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Router;
-import io.batondb.protocol.BatonException;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
-import io.batondb.verification.simulation.check.RowTimeline;
+import io.batondb.verification.simulation.workload.RowTimeline;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.workload.ChangeConsumer;
 import io.batondb.verification.simulation.workload.RowKey;
 import io.batondb.verification.simulation.workload.Workload;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeFeedScenarioTest {
   private static final String TABLE = "followed";
   private static final Duration DAY = Duration.ofDays(1);
-  private static final ChangeRead.Settings SETTINGS =
-      new ChangeRead.Settings(Simulation.PROGRESS_TIMEOUT, 1 << 20, _ -> {});
 
   private Simulation simulation;
   private EventQueue events;
@@ -49,41 +46,14 @@ final class ChangeFeedScenarioTest {
   private int pendingWriteCount;
   private boolean writing;
 
-  /** Reads pages for ever, and continues after every retryable failure. */
-  private final class Consumer {
-    final List<Change> changes = new ArrayList<>();
-    ChangeOptions options;
-    @Nullable Throwable failure;
-    int caughtUpCount;
+  private ChangeConsumer startConsumer(ChangeOptions start) {
+    return new ChangeConsumer(events, router, client, TABLE, start);
+  }
 
-    Consumer(ChangeOptions start) {
-      options = start.withMaxWait(Duration.ofMillis(300));
-      readNextPage();
-    }
-
-    private void readNextPage() {
-      ChangeRead.readPage(router, client, TABLE, options, SETTINGS)
-          .whenComplete((page, cause) -> {
-            if (page != null) {
-              page.streamChanges().forEach(changes::add);
-              options = options.withCursor(page.getCursor());
-              caughtUpCount += page.isCaughtUp() ? 1 : 0;
-            } else if (!(Futures.unwrapFailure(cause) instanceof BatonException exception
-                && exception.getCode().isRetryable())) {
-              failure = cause;
-              return;
-            }
-            router.getScheduler().schedule(events.drawDuration(1, 200), this::readNextPage);
-          });
-    }
-
-    List<Change> awaitChanges() {
-      int expectedCount = caughtUpCount + 2;
-      simulation.runUntil(
-          "the consumer had caught up", () -> failure != null || caughtUpCount >= expectedCount);
-      assertThat(failure).isNull();
-      return changes;
-    }
+  private List<Change> awaitChanges(ChangeConsumer consumer) {
+    simulation.awaitResult(consumer.catchUp());
+    assertThat(consumer.findFailure()).isNull();
+    return consumer.getChanges();
   }
 
   private void startSimulation(long seed, DeploymentSettings settings, Duration retention) {
@@ -132,32 +102,17 @@ final class ChangeFeedScenarioTest {
     simulation.runFor(Duration.ofSeconds(3));
   }
 
-  private static List<String> describeChanges(List<Change> changes) {
-    return changes.stream()
-        .sorted(Comparator.comparingInt(Change::partition))
-        .map(change ->
-            RowTimeline.describeChange(
-                change.partition(),
-                change.position(),
-                change.version(),
-                RowKey.toEntry(change.row())))
-        .toList();
-  }
-
-  private void assertEveryChange(Consumer... consumers) {
+  private void assertEveryChange(ChangeConsumer... consumers) {
     assertThat(
             describeChanges(
-                Stream.of(consumers)
-                    .flatMap(consumer -> consumer.awaitChanges().stream())
-                    .toList()))
+                Stream.of(consumers).flatMap(consumer -> awaitChanges(consumer).stream()).toList()))
         .isNotEmpty()
         .isEqualTo(timeline.listChanges(tableId));
   }
 
-  private void assertCopy(Consumer consumer) {
+  private void assertCopy(ChangeConsumer consumer) {
     var latest = new TreeMap<String, Change>();
-    consumer
-        .awaitChanges()
+    awaitChanges(consumer)
         .forEach(change ->
             latest.merge(
                 RowKey.toEntry(change.row()).key(),
@@ -172,14 +127,14 @@ final class ChangeFeedScenarioTest {
   @SeededTest
   void cursorSurvivesASwitchoverAFailoverAndARejoin(long seed) {
     startSimulation(seed, DeploymentSettings.DEFAULT, DAY);
-    var first = new Consumer(ChangeOptions.DEFAULT.withShare(0, 3));
-    var second = new Consumer(ChangeOptions.DEFAULT.withShare(1, 3));
+    ChangeConsumer first = startConsumer(ChangeOptions.DEFAULT.withShare(0, 3));
+    ChangeConsumer second = startConsumer(ChangeOptions.DEFAULT.withShare(1, 3));
     simulation.runFor(Duration.ofSeconds(2));
     Scenario.completeSwitchover(simulation);
     simulation.runFor(Duration.ofSeconds(2));
     Scheduler.Cancellable cut = Scenario.blockStream(simulation);
     simulation.runFor(Duration.ofSeconds(2));
-    var copy = new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY));
+    ChangeConsumer copy = startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY));
     simulation.runFor(Duration.ofSeconds(2));
     Scenario.completeFailover(simulation);
     cut.cancel();
@@ -189,11 +144,11 @@ final class ChangeFeedScenarioTest {
     Scenario.completeSwitchover(simulation);
     stopWrites();
 
-    assertEveryChange(first, second, new Consumer(ChangeOptions.DEFAULT.withShare(2, 3)));
+    assertEveryChange(first, second, startConsumer(ChangeOptions.DEFAULT.withShare(2, 3)));
     assertCopy(copy);
     assertThat(
-            new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.LATEST))
-                .awaitChanges())
+            awaitChanges(
+                startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.LATEST))))
         .isEmpty();
   }
 
@@ -212,7 +167,7 @@ final class ChangeFeedScenarioTest {
     simulation.runFor(Duration.ofSeconds(10));
     stopWrites();
 
-    assertEveryChange(new Consumer(ChangeOptions.DEFAULT));
+    assertEveryChange(startConsumer(ChangeOptions.DEFAULT));
   }
 
   @SeededTest
@@ -221,7 +176,7 @@ final class ChangeFeedScenarioTest {
         seed,
         DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofMillis(300))),
         Duration.ofSeconds(10));
-    var following = new Consumer(ChangeOptions.DEFAULT);
+    ChangeConsumer following = startConsumer(ChangeOptions.DEFAULT);
     simulation.runFor(Duration.ofSeconds(1));
     String cursor = readPage(ChangeOptions.DEFAULT).getCursor();
     simulation.runFor(Duration.ofSeconds(9));
@@ -237,18 +192,18 @@ final class ChangeFeedScenarioTest {
         .allMatch(log -> log.getFirstPosition() > 0);
     assertEveryChange(following);
     long retainedMicros = router.getScheduler().getWallMicros() - 10_000_000;
-    assertThat(describeChanges(new Consumer(ChangeOptions.DEFAULT).awaitChanges()))
+    assertThat(describeChanges(awaitChanges(startConsumer(ChangeOptions.DEFAULT))))
         .containsAll(
             describeChanges(
-                following.changes.stream()
+                following.getChanges().stream()
                     .filter(change -> change.version() > retainedMicros + 1_000_000)
                     .toList()))
         .isSubsetOf(
             describeChanges(
-                following.changes.stream()
+                following.getChanges().stream()
                     .filter(change -> change.version() > retainedMicros - 2_000_000)
                     .toList()));
-    assertCopy(new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
+    assertCopy(startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
   }
 
   /** The log is truncated several times a second until the feed is added. */
@@ -273,12 +228,12 @@ final class ChangeFeedScenarioTest {
     stopWrites();
 
     List<String> allChanges = timeline.listChanges(tableId);
-    assertThat(describeChanges(new Consumer(ChangeOptions.DEFAULT).awaitChanges()))
+    assertThat(describeChanges(awaitChanges(startConsumer(ChangeOptions.DEFAULT))))
         .containsAll(
             allChanges.stream().filter(change -> !optionalChanges.contains(change)).toList())
         .isSubsetOf(allChanges)
         .doesNotContainAnyElementsOf(earlierChanges);
-    assertCopy(new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
+    assertCopy(startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
 
     simulation.awaitResult(client.setChangeRetention(TABLE, null));
     assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT))
@@ -297,7 +252,7 @@ final class ChangeFeedScenarioTest {
 
     assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
         .hasMessageContaining("no replica has changes before");
-    assertThat(describeChanges(new Consumer(ChangeOptions.DEFAULT).awaitChanges()))
+    assertThat(describeChanges(awaitChanges(startConsumer(ChangeOptions.DEFAULT))))
         .isNotEmpty()
         .isSubsetOf(timeline.listChanges(tableId));
   }
@@ -319,7 +274,7 @@ final class ChangeFeedScenarioTest {
     assertThatThrownBy(() ->
             simulation.awaitResult(
                 ChangeRead.readPage(router, client, RowKey.TABLE, ChangeOptions.DEFAULT, SETTINGS)))
-        .hasMessageContaining("--change-retention");
+        .hasMessageContaining("set-change-retention");
     simulation.awaitResult(client.dropTable(TABLE));
     simulation.awaitResult(client.createTable(TABLE, RowKey.SCHEMA.withChangeRetention(DAY)));
     assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
@@ -336,13 +291,13 @@ final class ChangeFeedScenarioTest {
     DeploymentSettings drawn = DeploymentSettings.drawSettings(queue);
     startSimulation(
         queue, drawn.withNode(drawn.node().withDiskLimits(Long.MAX_VALUE, 1 << 20)), DAY);
-    var following = new Consumer(ChangeOptions.DEFAULT);
+    ChangeConsumer following = startConsumer(ChangeOptions.DEFAULT);
     var operator = new RandomOperator(simulation.getOperator(), simulation.getDeployment());
     var faults = new FaultInjector(simulation.getDeployment(), List.of());
     operator.start();
     faults.start();
     simulation.runFor(events.drawDuration(1000, 15_000));
-    var copy = new Consumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY));
+    ChangeConsumer copy = startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY));
     simulation.runFor(Duration.ofSeconds(15));
     operator.stop();
     faults.stop();

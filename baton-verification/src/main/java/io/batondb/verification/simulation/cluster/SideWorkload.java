@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.cluster;
 
 import io.batondb.producer.loss.MarkedRow;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** A workload that checks itself, outside the history. A fault may start one at any time. */
@@ -18,6 +19,9 @@ public interface SideWorkload {
   default CompletableFuture<?> checkMarks(List<MarkedRow> rows) {
     return CompletableFuture.allOf();
   }
+
+  /** Says that a report covers surviving rows of {@code partitions}, before {@link #finish}. */
+  default void exemptPartitions(Set<Integer> partitions) {}
 
   /** Runs the last checks, and undoes the workload's changes of the catalog and the links. */
   CompletableFuture<?> finish();

@@ -3,6 +3,7 @@ package io.batondb.verification.simulation.workload;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RangeKeys;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
@@ -12,6 +13,7 @@ import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.Writer;
 import io.batondb.verification.simulation.storage.StoredRow;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,7 +68,17 @@ public record RowKey(String parcel, long hop) {
 
   /** Returns the name of the key of a stored row, and its value, which is null for a tombstone. */
   public static Entry decodeEntry(StoredRow row) {
+    if (RangeKeys.isRangeKey(row.key(), 0)) {
+      byte[] prefix = RangeKeys.createRowPrefix(row.key(), 0);
+      return createRangeEntry(
+          new String(prefix, Short.BYTES, prefix.length - Short.BYTES, StandardCharsets.UTF_8));
+    }
     return decodeEntries(RowBlock.forMutation(row.key(), row.value())).getFirst();
+  }
+
+  /** Returns what stands for any range delete of {@code parcel}. No row has its key. */
+  public static Entry createRangeEntry(String parcel) {
+    return new Entry(new RowKey(parcel, -1).getName(), null);
   }
 
   public static List<Entry> decodeEntries(RowBlock rows) {

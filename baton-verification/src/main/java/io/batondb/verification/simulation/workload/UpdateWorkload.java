@@ -32,24 +32,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Clients in both sites that race on a few keys of a table of their own, with conditional, partial,
- * plain and atomic writes, and with reads of many keys. An {@link UpdateHistory} checks them.
+ * plain and atomic writes, range deletes, and reads of many keys. An {@link UpdateHistory} checks
+ * them, and a {@link ChangeFeedCheck} follows the table.
  */
 public final class UpdateWorkload implements SideWorkload {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration CHANGE_RETENTION = Duration.ofDays(1);
   private static final int PARCEL_COUNT = 6;
   private static final int HOP_COUNT = 3;
   private static final int MAX_PENDING_COUNT = 100;
   private static final List<String> VALUE_COLUMNS = List.of("value", "note");
   private static final String TIME_COLUMN = "at";
 
+  private final Deployment deployment;
   private final SimulatedPair pair;
   private final EventQueue events;
   private final boolean hasVersionColumn;
@@ -58,6 +63,8 @@ public final class UpdateWorkload implements SideWorkload {
   private final List<ClientCore> clients = new ArrayList<>();
   private final Map<RowKey, TaggedRow> lastRows = new HashMap<>();
   private final CompletableFuture<Boolean> idle = new CompletableFuture<>();
+  private @Nullable ChangeFeedCheck feedCheck;
+  private Set<Integer> exemptPartitions = Set.of();
   private int pendingCount;
   private int valueCount;
   private int appliedCount;
@@ -70,6 +77,7 @@ public final class UpdateWorkload implements SideWorkload {
   public UpdateWorkload(
       Deployment deployment, History parent, boolean hasVersionColumn, Duration meanInterval) {
     this.hasVersionColumn = hasVersionColumn;
+    this.deployment = deployment;
     pair = deployment.getPair();
     events = deployment.getEvents();
     table = hasVersionColumn ? "latest" : "updates";
@@ -89,8 +97,18 @@ public final class UpdateWorkload implements SideWorkload {
         clients
             .getFirst()
             .createTable(
-                table, RowKey.SCHEMA.withColumns(columns).withVersionColumn(versionColumn));
-    awaitOutcome(creation, _ -> scheduleBurst(meanInterval), () -> {});
+                table,
+                RowKey.SCHEMA
+                    .withColumns(columns)
+                    .withVersionColumn(versionColumn)
+                    .withChangeRetention(CHANGE_RETENTION));
+    awaitOutcome(
+        creation,
+        created -> {
+          feedCheck = new ChangeFeedCheck(deployment, created);
+          scheduleBurst(meanInterval);
+        },
+        () -> {});
     deployment.addSideWorkload(this);
   }
 
@@ -124,7 +142,7 @@ public final class UpdateWorkload implements SideWorkload {
   }
 
   private void startRequest(ClientCore client, RowKey key) {
-    switch (events.getRandom().nextInt(12)) {
+    switch (events.getRandom().nextInt(13)) {
       case 0 -> readParcels(client);
       case 1 -> readTag(client, key);
       case 2 -> {
@@ -145,10 +163,30 @@ public final class UpdateWorkload implements SideWorkload {
               List.of(key.toColumns()),
               () -> client.delete(table, key.toColumns()));
       case 5 -> updateRow(client, key, RowWrite.Kind.DELETE, key.toColumns());
+      case 12 -> deleteRange(client, key);
       case 6, 7 -> updateRow(client, key, RowWrite.Kind.PUT, createRow(key, true));
       default ->
           updateRow(client, key, RowWrite.Kind.PATCH, createRow(key, events.drawChance(0.7)));
     }
+  }
+
+  /** In the model, it is an atomic delete of the rows from {@code first} on. */
+  private void deleteRange(ClientCore client, RowKey first) {
+    long endHop = events.getRandom().nextLong(first.hop(), HOP_COUNT) + 1;
+    var range =
+        new KeyRange(
+            first.parcel(),
+            first.hop() == 0 ? List.of() : List.of(first.hop()),
+            endHop == HOP_COUNT ? List.of() : List.of(endHop),
+            false);
+    deployment.recordSideMutation(RowKey.createRangeEntry(first.parcel()).key(), null);
+    writePlain(
+        first,
+        RowWrite.Kind.DELETE,
+        LongStream.range(first.hop(), endHop)
+            .mapToObj(hop -> new RowKey(first.parcel(), hop).toColumns())
+            .toList(),
+        () -> client.deleteRange(table, range));
   }
 
   /** The times are slightly late or early, and coarse, so that some are equal. */
@@ -163,6 +201,11 @@ public final class UpdateWorkload implements SideWorkload {
   }
 
   private UpdateHistory.Call beginCall(String parcel, List<RowWrite> writes) {
+    for (RowWrite write : writes) {
+      // A patch of the other column leaves an earlier value, or none.
+      RowKey.Entry entry = RowKey.toEntry(new HashMap<>(write.row()));
+      deployment.recordSideMutation(entry.key(), entry.value());
+    }
     return history.beginCall(parcel, writes, pair.getRoles().epoch());
   }
 
@@ -283,13 +326,25 @@ public final class UpdateWorkload implements SideWorkload {
   }
 
   @Override
+  public void exemptPartitions(Set<Integer> partitions) {
+    exemptPartitions = partitions;
+  }
+
+  @Override
   public CompletableFuture<?> finish() {
-    List<Violation> violations = history.findViolations(pair.getLossReports());
+    List<Violation> violations =
+        history.findViolations(
+            pair.getLossReports(),
+            parcel ->
+                !exemptPartitions.contains(
+                    new RowKey((String) parcel, 0).getPartition(pair.getPartitionCount())));
     if (!violations.isEmpty()) {
       throw new AssertionError(
           "table=%s has violationCount=%d, such as %s"
               .formatted(table, violations.size(), violations.getFirst()));
     }
-    return clients.getFirst().dropTable(table, Duration.ZERO);
+    ChangeFeedCheck feed = Objects.requireNonNull(feedCheck);
+    return feed.verifyChanges(exemptPartitions)
+        .thenCompose(_ -> clients.getFirst().dropTable(table, Duration.ZERO));
   }
 }

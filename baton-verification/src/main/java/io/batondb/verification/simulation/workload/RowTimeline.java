@@ -1,4 +1,4 @@
-package io.batondb.verification.simulation.check;
+package io.batondb.verification.simulation.workload;
 
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
@@ -6,13 +6,12 @@ import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.storage.StoredRow;
-import io.batondb.verification.simulation.workload.RowKey;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -45,8 +44,10 @@ public final class RowTimeline {
                           candidate.epoch() == epoch
                               && candidate.record() != null
                               && !candidate.record().getBatches().isEmpty());
-          return new TimedRow(
-              row, Objects.requireNonNull(Objects.requireNonNull(range).record()).getTimeMillis());
+          // A restart applies rows from before this observer again, whose records may be gone.
+          return range == null || range.record() == null
+              ? null
+              : new TimedRow(row, range.record().getTimeMillis());
         });
   }
 
@@ -64,7 +65,13 @@ public final class RowTimeline {
 
   /** Returns the table's writes that are not lost, by partition and then by position. */
   public List<String> listChanges(int tableId) {
+    return listChanges(tableId, _ -> true);
+  }
+
+  /** Like {@link #listChanges(int)}, for some partitions. */
+  public List<String> listChanges(int tableId, IntPredicate includesPartition) {
     return streamSurvivors(tableId)
+        .filter(entry -> includesPartition.test(entry.getKey().partition()))
         .sorted(
             Map.Entry.comparingByKey(
                 Comparator.comparingInt(Receipt::partition).thenComparingLong(Receipt::position)))
