@@ -13,16 +13,18 @@ import io.batondb.client.ChangeRead;
 import io.batondb.client.ClientCore;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Router;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
-import io.batondb.verification.simulation.workload.RowTimeline;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ChangeConsumer;
 import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.simulation.workload.RowTimeline;
 import io.batondb.verification.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -255,6 +257,32 @@ final class ChangeFeedScenarioTest {
     assertThat(describeChanges(awaitChanges(startConsumer(ChangeOptions.DEFAULT))))
         .isNotEmpty()
         .isSubsetOf(timeline.listChanges(tableId));
+  }
+
+  @SeededTest
+  void cursorBeyondAnEmptiedStreamGetsAnErrorAtOnce(long seed) {
+    startSimulation(seed, DeploymentSettings.DEFAULT, DAY);
+    simulation.runFor(Duration.ofSeconds(20));
+    stopWrites();
+    String cursor =
+        readPage(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.LATEST)).getCursor();
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+    simulation.getDeployment().getThirdCluster().getServers().forEach(SimulatedServer::cutPower);
+    for (SimulatedServer server : simulation.getPair().getServers()) {
+      server.getDisk().restoreImage(new DiskImage());
+      server.start();
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.awaitResult(
+        simulation
+            .getOperator()
+            .recoverPartitions(
+                new AdminRequest.RecoverPartitions(EAST, List.of(), null, true, true, true)));
+    Scenario.writeToEveryPartition(simulation);
+
+    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
+        .hasMessageContaining("is not in the stream");
   }
 
   @SeededTest

@@ -41,6 +41,12 @@ public final class ReplicaFeed {
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_CONFIRMATION_COUNT = 100;
 
+  /** Exceeds the difference between the agreed times of a leader and a replica. */
+  private static final long CLOCK_MARGIN_MILLIS = 1000;
+
+  /** Allows for that margin and the next record, within the timeout of a consumer's attempt. */
+  private static final int MAX_POSITION_CHECK_COUNT = 220;
+
   private final ShardContext context;
   private final AppliedLog log;
   private final RemoteLeader remote;
@@ -89,6 +95,14 @@ public final class ReplicaFeed {
       Consumer<BatonException> onFailure) {
     long endPosition = findEndPosition();
     boolean stale = context.getTimeMillis() - log.getHead().timeMillis() > MAX_STALENESS_MILLIS;
+    if (position.position() > log.getHead().position()
+        && endPosition >= 0
+        && !stale
+        && context.getView().getRoles().recoveryVersion() > 0) {
+      long proofMillis = context.getTimeMillis() + CLOCK_MARGIN_MILLIS;
+      checkPositionAhead(position, proofMillis, 1, onRead, onFailure);
+      return;
+    }
     // A stale replica still serves what it has, but must not claim that there is no more.
     if (endPosition < 0
         || position.position() > log.getHead().position()
@@ -122,6 +136,37 @@ public final class ReplicaFeed {
                 }
               });
     }
+  }
+
+  /**
+   * A recovery can leave the stream far behind a cursor. A record from after the request that still
+   * precedes the cursor proves that. Otherwise this replica is only behind.
+   */
+  private void checkPositionAhead(
+      FeedPosition position,
+      long proofMillis,
+      int attemptNumber,
+      Consumer<Read> onRead,
+      Consumer<BatonException> onFailure) {
+    StreamHead head = log.getHead();
+    if (head.position() >= position.position() || attemptNumber > MAX_POSITION_CHECK_COUNT) {
+      onRead.accept(createRefusal(Status.UNAVAILABLE, position));
+    } else if (head.timeMillis() > proofMillis && !log.isInFuture()) {
+      onFailure.accept(createLostCursorException(position));
+    } else {
+      context
+          .scheduler()
+          .schedule(
+              CONFIRMATION_INTERVAL,
+              () ->
+                  checkPositionAhead(position, proofMillis, attemptNumber + 1, onRead, onFailure));
+    }
+  }
+
+  private static BatonException createLostCursorException(FeedPosition position) {
+    return BatonException.conflict(
+        "the cursor's position=%d is not in the stream of partition=%d, which has lost changes that the cursor has seen; start again from a copy",
+        position.position(), position.partition());
   }
 
   private static Read createRead(FeedPosition next, long endPosition, List<StreamRecord> records) {
@@ -168,9 +213,7 @@ public final class ReplicaFeed {
     if (position.kind() == Kind.CHECKED
         && (next.getPreviousPosition() != position.position()
             || (int) next.getPreviousChecksum() != position.checksum())) {
-      return BatonException.conflict(
-          "the cursor's position=%d is not in the stream of partition=%d, which has lost changes that the cursor has seen; start again from a copy",
-          position.position(), position.partition());
+      return createLostCursorException(position);
     }
     Duration retention = Objects.requireNonNull(table.schema().changeRetention());
     return log.getHead().timeMillis() - next.getTimeMillis()
