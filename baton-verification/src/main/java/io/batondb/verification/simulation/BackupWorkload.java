@@ -5,10 +5,10 @@ import io.batondb.producer.backup.Restores;
 import io.batondb.protocol.BackupLocation;
 import io.batondb.protocol.BackupSettings;
 import io.batondb.protocol.message.TimeRange;
-import io.batondb.verification.simulation.workload.RowTimeline;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.simulation.workload.RowTimeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +51,7 @@ final class BackupWorkload {
   void verifyRestores() {
     pair.getBackupLocations().setFailureProbability(0);
     long endMillis = session.getTimeMillis();
-    long deadlineNanos = events.getNanoTime() + Simulation.PROGRESS_TIMEOUT.toNanos();
-    while (backups.getStatus().getRestorePointMillis() < endMillis
-        && events.getNanoTime() < deadlineNanos) {
-      simulation.runFor(UPLOAD_INTERVAL);
-    }
+    awaitRestorePoint(endMillis);
     Backups.Verification result = backups.verifyBackup(LOCATION);
     if (result.ranges().stream().noneMatch(range -> range.toMillis() >= endMillis)) {
       throw new AssertionError(
@@ -68,6 +64,21 @@ final class BackupWorkload {
       verifyRestore(range.fromMillis());
       verifyRestore(events.getRandom().nextLong(range.fromMillis(), range.toMillis() + 1));
       verifyRestore(range.toMillis());
+    }
+  }
+
+  /** A small cache makes small objects, so the timeout runs only while the point stands still. */
+  private void awaitRestorePoint(long timeMillis) {
+    long reachedMillis = 0;
+    long progressNanos = events.getNanoTime();
+    while (reachedMillis < timeMillis
+        && events.getNanoTime() - progressNanos < Simulation.PROGRESS_TIMEOUT.toNanos()) {
+      simulation.runFor(UPLOAD_INTERVAL);
+      long restorePointMillis = backups.getStatus().getRestorePointMillis();
+      if (restorePointMillis > reachedMillis) {
+        reachedMillis = restorePointMillis;
+        progressNanos = events.getNanoTime();
+      }
     }
   }
 

@@ -1,7 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.protocol.BackupSettings;
-
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import io.batondb.producer.Destination;
 import io.batondb.producer.backup.BackupSession;
 import io.batondb.producer.backup.Backups;
 import io.batondb.producer.backup.Restores;
+import io.batondb.protocol.BackupSettings;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.TimeRange;
