@@ -3,6 +3,7 @@ package io.batondb.server.main;
 import com.sun.management.OperatingSystemMXBean;
 import io.batondb.server.warmup.ClassResolver;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,15 +60,26 @@ public final class NodeJvmOptions {
 
   /**
    * Prints one line of options and one with the class path, for {@code bin/baton}. Takes {@code
-   * server} or {@code role-store}, and then the user's JVM options.
+   * server} or {@code role-store}, the directory for a {@link ClassArchive}, and then the user's
+   * JVM options.
    */
   public static void main(String[] arguments) {
-    List<String> options =
-        arguments[0].equals("server")
-            ? createDedicatedServerOptions(List.of(arguments).subList(1, arguments.length))
-            : createRoleStoreOptions(ROLE_STORE_CORE_COUNT, measureMemoryBytes());
+    String classPath = NodeClassPath.formatWithoutTools();
+    List<String> userOptions = List.of(arguments).subList(2, arguments.length);
+    var options = new ArrayList<String>();
+    if (arguments[0].equals("server")) {
+      options.addAll(createDedicatedServerOptions(userOptions));
+      options.addAll(
+          ClassArchive.createOptions(
+              Path.of(arguments[1]),
+              classPath,
+              Stream.concat(options.stream(), userOptions.stream()).toList(),
+              measureMemoryBytes()));
+    } else {
+      options.addAll(createRoleStoreOptions(ROLE_STORE_CORE_COUNT, measureMemoryBytes()));
+    }
     System.out.println(String.join(" ", options));
-    System.out.println(NodeClassPath.formatWithoutTools());
+    System.out.println(classPath);
   }
 
   public static long measureMemoryBytes() {

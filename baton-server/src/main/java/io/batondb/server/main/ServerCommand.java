@@ -19,6 +19,7 @@ public final class ServerCommand implements Callable<Integer> {
     BatonServer server =
         BatonServer.start(
             ConfigFiles.read(options.configFile, ServerConfig.class), options.insecure.isEnabled());
+    ClassArchiveWriter.startIfRecording();
     return NodeOptions.awaitShutdown(server::drainDrivers, server::close);
   }
 }
