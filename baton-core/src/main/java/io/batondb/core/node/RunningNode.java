@@ -1,12 +1,10 @@
 package io.batondb.core.node;
 
 import io.batondb.core.common.NodeSettings;
-import io.batondb.core.common.ProblemSource;
 import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.admin.AdminService;
 import io.batondb.core.control.admin.ChangeBarrier;
-import io.batondb.core.control.admin.TableLimit;
 import io.batondb.core.control.clock.AgreedClock;
 import io.batondb.core.control.detector.FailureDetector;
 import io.batondb.core.control.disk.DiskRegistration;
@@ -37,9 +35,7 @@ import io.batondb.core.message.Probe;
 import io.batondb.core.message.ResumeMessage;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.SwitchoverMessage;
-import io.batondb.core.node.metrics.LogGrowth;
 import io.batondb.core.node.metrics.NodeMetrics;
-import io.batondb.core.node.metrics.PerformanceWindow;
 import io.batondb.core.node.metrics.RequestTracker;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.backup.BackupService;
@@ -48,14 +44,11 @@ import io.batondb.core.partition.shard.MarkerRound;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
 import io.batondb.core.partition.shard.ShardReport;
-import io.batondb.core.port.ServerLog;
 import io.batondb.producer.RelayConnections;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Message;
-import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.SuspensionStatus;
@@ -67,11 +60,7 @@ import io.batondb.protocol.message.LeaseRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.runtime.ConnectionListener;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -91,6 +80,7 @@ final class RunningNode {
   private final ControlContext context;
   private final ShardContext shardContext;
   private final Subscriptions subscriptions;
+  private final SubscriptionGate subscriptionGate;
   private final Relay relay;
   private final BackupService backups;
   private final Shard shard;
@@ -115,15 +105,11 @@ final class RunningNode {
   private final AdminService adminService;
   private final RecoveryService recovery;
   private final LinkedReleases linkedReleases;
-  private final RequestTracker requests;
-  private final PerformanceWindow performanceWindow;
   private final PerformanceCollector performance;
-  private final LogGrowth logGrowth = new LogGrowth();
   private final HealthLog healthLog;
   private final ProblemLog problemLog;
   private final ServerObserver observer;
-  private final List<ProblemSource> problemSources = new ArrayList<>();
-  private long electionCount;
+  private final ServerReporter reporter;
   private long tickCount;
 
   RunningNode(
@@ -136,8 +122,6 @@ final class RunningNode {
       RequestTracker requests,
       ConnectionListener receiver) {
     witness = new DiskWitness(registration.getResumedRuns()::getObservations);
-    this.requests = requests;
-
     this.subscriptions = subscriptions;
     ControlEnvironment controlEnvironment = environment.toControlEnvironment();
     var peers =
@@ -162,23 +146,27 @@ final class RunningNode {
             shardContext::isAuthoritative);
     backups = new BackupService(shardContext, environment.backupStorage());
     shard = new Shard(shardContext, backups, registration, this::handleShardReport);
+    subscriptionGate =
+        new SubscriptionGate(environment.scheduler(), () -> shard.countLeaderless() == 0);
+    observer = new ServerObserver(context, shardContext, shard);
+    reporter =
+        new ServerReporter(environment, context, shardContext, shard, backups, observer, requests);
     urgencyPolicy = new UrgencyPolicy(context);
     diskGuard = new DiskGuard(context, registration, shard);
     registration.setTimeSource(
         () -> context.clock().isSynchronized() ? context.getTimeMillis() : 0);
-    problemSources.add(context.clock());
-    problemSources.add(diskGuard);
-    problemSources.add(backups);
+    reporter.addProblemSource(context.clock());
+    reporter.addProblemSource(diskGuard);
+    reporter.addProblemSource(backups);
     restartGuard = new RestartGuard(context, registration, witness, shard);
-    problemSources.add(context.storeAudit());
-    problemSources.add(peers);
+    reporter.addProblemSource(context.storeAudit());
+    reporter.addProblemSource(peers);
     linkedReleases = new LinkedReleases(context, shard.getRouterPool());
-    problemSources.add(linkedReleases);
-    problemSources.add(new CertificateCheck(self, environment.transport()));
-    observer = new ServerObserver(context, shardContext, shard);
+    reporter.addProblemSource(linkedReleases);
+    reporter.addProblemSource(new CertificateCheck(self, environment.transport()));
     leaderPolicy =
         new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
-    problemSources.add(leaderPolicy);
+    reporter.addProblemSource(leaderPolicy);
     statusCollector = new StatusCollector(context, this::createReport);
     controller =
         new Controller(
@@ -193,10 +181,7 @@ final class RunningNode {
             context,
             transitions,
             () -> shard.getReplicas().stream().map(Replica::describeCopy).toList());
-    performanceWindow =
-        new PerformanceWindow(
-            requests, shardContext.stageMetrics(), environment.scheduler()::getNanoTime);
-    performance = new PerformanceCollector(context, this::samplePerformance);
+    performance = new PerformanceCollector(context, reporter::samplePerformance);
     adminService =
         new AdminService(
             context, statusCollector, performance, transitions, changeBarrier, recovery);
@@ -209,7 +194,7 @@ final class RunningNode {
     overruledLogReporter = new OverruledLogReporter(context, restartGuard::listUnreportedRanges);
     restartEpoch =
         new RestartEpoch(context, () -> leadsPartitionIn(SuspensionStatus.State.AWAITING_EPOCH));
-    problemSources.add(suspensionReporter);
+    reporter.addProblemSource(suspensionReporter);
     documentPruner =
         new DocumentPruner(environment.roleStore(), metadata, context.election()::isController);
     balancer = new Balancer(context, statusCollector);
@@ -218,13 +203,13 @@ final class RunningNode {
     healthLog = new HealthLog(context);
     problemLog =
         new ProblemLog(
-            () -> observer.hasSymptom() || !listProblems().isEmpty(),
+            () -> observer.hasSymptom() || !reporter.listProblems().isEmpty(),
             onProblems ->
                 statusCollector.collectStatus(status -> onProblems.accept(status.problems())),
             LoggerFactory.getLogger(ProblemLog.class)::warn);
     automaticFailover = new AutomaticFailover(context, controller, statusCollector, transitions);
-    problemSources.add(automaticFailover);
-    problemSources.add(
+    reporter.addProblemSource(automaticFailover);
+    reporter.addProblemSource(
         problems -> shard.getReplicas().forEach(replica -> replica.collectProblems(problems)));
   }
 
@@ -249,6 +234,9 @@ final class RunningNode {
     leaderPolicy.tick();
     shard.tick();
     diskGuard.checkAdmission();
+    if (subscriptionGate.tryEndStart()) {
+      respondToSubscriptions();
+    }
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
     subscriptions.getCatalogFeed().sendPendingChanges();
     relay.maintainConnections(context.peers()::isAlive);
@@ -279,12 +267,10 @@ final class RunningNode {
     shard.getReplicas().forEach(Replica::runPerSecondTasks);
     diskGuard.advance();
     witness.forgetRemovedServers(context.metadata().getTopology());
-    requests.adjustSampling();
-    performanceWindow.advanceWindow();
     subscriptions.getLeaderFeed().expireWaiters();
     healthLog.logChanges(shardContext.isDiskFull());
     problemLog.advance();
-    logGrowth.recordSize(environment.logStore().getSizeBytes());
+    reporter.advanceWindows();
     automaticFailover.advance();
     TargetClockProbe.probeTargets(context, shard.getRouterPool());
     balancer.advance();
@@ -318,7 +304,9 @@ final class RunningNode {
   }
 
   void respondToSubscriptions() {
-    subscriptions.respondToSubscriptions(context.metadata().getView(), shard.getLeaderships());
+    if (subscriptionGate.isOpen(subscriptions.countSubscriptions())) {
+      subscriptions.respondToSubscriptions(context.metadata().getView(), shard.getLeaderships());
+    }
   }
 
   /**
@@ -433,7 +421,7 @@ final class RunningNode {
   private void handleShardReport(ShardReport report) {
     switch (report) {
       case ShardReport.Elected(LeaderUpdate update) -> {
-        electionCount += update.serverId() == context.self().id() ? update.partitions().size() : 0;
+        reporter.recordElections(update);
         subscriptions.getLeaderFeed().publishUpdate(update, context.self().id());
       }
       case ShardReport.RoleApplied(int partition, RoleEntry entry, boolean hasBacklog) ->
@@ -450,93 +438,14 @@ final class RunningNode {
     controller.advance();
   }
 
-  private List<Problem> listProblems() {
-    var problems = new ArrayList<Problem>();
-    problemSources.forEach(source -> source.collectProblems(problems));
-    return problems;
-  }
-
   private PeerMessage.Report createReport(long requestId) {
-    var partitions = new ArrayList<PairStatus.PartitionStatus>();
-    var links = new ArrayList<PairStatus.LinkStatus>();
-    shard.getReplicas().forEach(replica -> replica.collectStatus(partitions, links));
-    // The address may have changed since start-up.
-    ServerInfo self =
-        Objects.requireNonNullElse(
-            context.metadata().getTopology().findServer(context.self().id()), context.self());
-    double budgetSeconds = logGrowth.estimateRemainingSeconds(shardContext.getLogBudgetBytes());
-    var server =
-        new PairStatus.ServerStatus(
-            self.name(),
-            self.address(),
-            self.httpUrl(),
-            true,
-            context.election().isController(),
-            environment.roleStore().isConnected(),
-            context.metadata().getRoles().epoch(),
-            partitions.size(),
-            environment.cpuMicros().getAsLong(),
-            isReady(),
-            context.lease().isValid(),
-            Double.isFinite(budgetSeconds) ? (long) budgetSeconds : null);
-    return new PeerMessage.Report(
-        requestId,
-        server,
-        partitions,
-        links,
-        listProblems(),
-        observer.observeConditions(automaticFailover.getOwnerHeartbeatAgeMillis()),
-        context.grantors().getRemoteHeartbeatAge());
-  }
-
-  private PerformanceMessage.Sample samplePerformance(long requestId) {
-    return performanceWindow.createSample(
-        requestId,
-        context.self().name(),
-        environment.rowStore().getMetrics().disk().sizeBytes(),
-        shardContext.getDiskSpace().getWritableBytes(),
-        backups.getMetrics().lagMillis());
+    return reporter.createReport(
+        requestId, isReady(), automaticFailover.getOwnerHeartbeatAgeMillis());
   }
 
   void collectMetrics(Consumer<NodeMetrics> onMetrics) {
-    statusCollector.collectSettledStatus(status -> onMetrics.accept(createMetrics(status)));
-  }
-
-  private NodeMetrics createMetrics(PairStatus status) {
-    ServerLog log = environment.logStore();
-    long budgetBytes = shardContext.getLogBudgetBytes();
-    return new NodeMetrics(
-        context.getCluster(),
-        context.metadata().getRoles(),
-        context.metadata().getTopology(),
-        context.metadata().getCatalog().featureLevel(),
-        status,
-        createReport(0),
-        requests.copyCounters(),
-        shardContext.stageMetrics().createSnapshot(),
-        context.lease().getRemainingNanos(),
-        electionCount,
-        shard.getReplicas().size(),
-        shard.countLeaderless(),
-        context.peers().countStalledConnections(),
-        relay.getForwardedCount(),
-        Stream.of(
-                context.metadata().listResourceUsage(),
-                context.roleStore().listResourceUsage(),
-                shardContext.memory().listResourceUsage(),
-                List.of(adminService.getUsage(), relay.getUsage(), TableLimit.getUsage(context)))
-            .flatMap(List::stream)
-            .toList(),
-        environment.rowStore().getMetrics(),
-        backups.getMetrics(),
-        shard.getFeeds().getMetrics(),
-        adminService.getMetrics(),
-        new NodeMetrics.Log(
-            log.getSizeBytes(),
-            budgetBytes,
-            logGrowth.estimateRemainingSeconds(budgetBytes),
-            shardContext.getDiskSpace().getWritableBytes(),
-            context.settings().diskReserveBytes()));
+    statusCollector.collectSettledStatus(status ->
+        onMetrics.accept(reporter.createMetrics(status, createReport(0), relay, adminService)));
   }
 
   int getClientPercent() {

@@ -54,6 +54,11 @@ final class Subscriptions {
     unanswered.put(connection, subscription);
   }
 
+  /** Counts those that are unanswered too. */
+  int countSubscriptions() {
+    return subscribers.size() + unanswered.size();
+  }
+
   void removeSubscription(Connection connection) {
     unanswered.remove(connection);
     catalogFeed.removeSubscriber(connection);
