@@ -210,10 +210,11 @@ final class Request {
         }
         planned = planned.thenRun(() -> statements.add(requireData(plan)));
       } else {
-        Statement statement = parse((String) item);
+        String keyspace = session.getKeyspace();
         planned =
             planned
-                .thenCompose(_ -> backend.createPlan(statement, getClient()))
+                .thenCompose(_ ->
+                    backend.createPlan(Parser.parseStatement((String) item, keyspace), getClient()))
                 .thenAccept(plan -> statements.add(requireData(plan)));
       }
     }

@@ -117,16 +117,4 @@ record KeyRestrictions(
             restriction.getOperator() == Operator.EQUAL
                 && restriction.getColumns().contains(column));
   }
-
-  /** See {@link PreparedStatement#getPartitionKeyIndexes}. */
-  int[] findPartitionKeyIndexes() {
-    int[] indexes =
-        equalities.stream()
-            .limit(table.partitionColumnCount())
-            .filter(restriction -> restriction.getOperator() == Operator.EQUAL)
-            .mapToInt(restriction -> restriction.getOperand().markerIndex())
-            .filter(index -> index != Operand.LITERAL)
-            .toArray();
-    return indexes.length == table.partitionColumnCount() ? indexes : new int[0];
-  }
 }

@@ -45,7 +45,13 @@ final class KeySelection {
 
   private List<Object> evaluateBound(
       @Nullable Restriction bound, List<@Nullable ByteBuffer> values) {
-    return bound == null ? List.of() : evaluateKeys(bound, values).getFirst();
+    if (bound == null) {
+      return List.of();
+    }
+    if (bound.evaluate(values).getFirst().contains(null)) {
+      throw CqlException.unsupported("null as a bound of " + bound.formatNames());
+    }
+    return evaluateKeys(bound, values).getFirst();
   }
 
   private List<List<Object>> evaluateKeys(

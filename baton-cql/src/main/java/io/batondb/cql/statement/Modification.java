@@ -58,9 +58,6 @@ final class Modification {
           "key column %s has no = or IN, which only a DELETE of whole rows without IF may omit",
           table.keyColumns().get(restrictions.equalColumnCount()).name());
     }
-    if (hasCondition() && restrictions.hasIn(table.keyColumns().size())) {
-      throw CqlException.invalid("a statement with IF cannot have IN in WHERE");
-    }
   }
 
   /** Returns the key columns of {@code insert} as a {@code WHERE} clause. */
@@ -113,8 +110,8 @@ final class Modification {
     return table;
   }
 
-  int[] findPartitionKeyIndexes() {
-    return restrictions.findPartitionKeyIndexes();
+  boolean hasIn() {
+    return restrictions.hasIn(table.keyColumns().size());
   }
 
   boolean hasCondition() {
@@ -160,6 +157,7 @@ final class Modification {
   void addTo(WritePlan plan, List<@Nullable ByteBuffer> values) {
     var selection = new KeySelection(restrictions, values);
     if (!restrictions.hasWholeKey()) {
+      selection.getPrefixes().forEach(prefix -> plan.addPartitionKey(table, prefix));
       selection.listRanges(/* reverse= */ false).stream()
           .flatMap(List::stream)
           .forEach(range -> plan.addRangeDelete(table, range));
@@ -198,6 +196,12 @@ final class Modification {
           case GREATER -> FieldComparison.Operator.GREATER;
           case GREATER_OR_EQUAL -> FieldComparison.Operator.GREATER_OR_EQUAL;
         };
-    return new Condition.Comparison(condition.getColumns().getFirst().name(), operator, operands);
+    TableColumn column = condition.getColumns().getFirst();
+    if (operator != FieldComparison.Operator.EQUAL
+        && operator != FieldComparison.Operator.NOT_EQUAL
+        && operands.getFirst() == null) {
+      throw column.describeRefusal(CqlException.unsupported("null after <, <=, > or >= in IF"));
+    }
+    return new Condition.Comparison(column.name(), operator, operands);
   }
 }

@@ -13,7 +13,7 @@ public interface PreparedStatement {
   /** Returns one element for each bind marker. */
   List<ColumnSpec> getVariables();
 
-  /** Returns the variable of each partition key column, or no element unless each has one. */
+  /** Returns the last variable of each partition key column, or no element unless each has one. */
   int[] getPartitionKeyIndexes();
 
   /** Returns the columns of a select. A conditional write has its columns only in its result. */

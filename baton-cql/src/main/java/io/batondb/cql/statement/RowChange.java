@@ -77,6 +77,10 @@ final class RowChange {
     return isInserted || isDeleted || !cells.isEmpty() || hasCondition();
   }
 
+  boolean isDeletedAndWritten() {
+    return isDeleted && (isInserted || !cells.isEmpty());
+  }
+
   /** Returns whether the result is independent of the current row of {@code table}. */
   boolean isBlind(TableView table) {
     return !hasCondition()

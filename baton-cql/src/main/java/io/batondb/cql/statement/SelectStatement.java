@@ -25,6 +25,7 @@ final class SelectStatement implements PreparedStatement {
   private final TableView table;
   private final KeyRestrictions restrictions;
   private final List<ColumnSpec> variables;
+  private final List<Integer> partitionKeyIndexes;
   private final List<ColumnSpec> resultColumns = new ArrayList<>();
 
   /** Empty for {@code COUNT(*)}. */
@@ -43,6 +44,7 @@ final class SelectStatement implements PreparedStatement {
     restrictions = KeyRestrictions.create(table, select.where(), markers);
     limit = select.limit() == null ? null : markers.createOperand(table, LIMIT, select.limit());
     variables = markers.listSpecs();
+    partitionKeyIndexes = markers.findPartitionKeyIndexes(table);
     Map<TableColumn, Boolean> orderings = new LinkedHashMap<>();
     select
         .orderBy()
@@ -123,9 +125,9 @@ final class SelectStatement implements PreparedStatement {
             ? List.of(Collections.nCopies(table.handle().partitionCount(), RowRange.ALL))
             : new KeySelection(restrictions, values).listRanges(reverse);
     long rowLimit = evaluateLimit(values);
-    if (mergeColumnCount > 0 && (options.pageSize > 0 || isCount())) {
-      throw CqlException.invalid(
-          "a select with ORDER BY and with IN on the partition key can be neither paged nor counted; turn paging off, or sort in the application");
+    if (mergeColumnCount > 0 && options.pageSize > 0) {
+      throw CqlException.unsupported(
+          "paging with both ORDER BY and IN on the partition key, and neither does Cassandra; turn paging off, or sort in the application");
     }
     return new SelectExecution(this, rangesByKey, rowLimit, options.pageSize, options.pagingState);
   }
@@ -172,7 +174,7 @@ final class SelectStatement implements PreparedStatement {
 
   @Override
   public int[] getPartitionKeyIndexes() {
-    return restrictions.findPartitionKeyIndexes();
+    return partitionKeyIndexes.stream().mapToInt(Integer::intValue).toArray();
   }
 
   @Override

@@ -52,7 +52,15 @@ public final class Statements {
             .map(statement ->
                 new Modification(statement, getView.apply(statement.table()), variables))
             .toList();
-    return new WriteStatement(kind, modifications, variables.listSpecs());
+    List<TableName> names =
+        statements.stream().map(Statement.Modification::table).distinct().toList();
+    return new WriteStatement(
+        kind,
+        modifications,
+        variables.listSpecs(),
+        names.size() == 1
+            ? variables.findPartitionKeyIndexes(getView.apply(names.getFirst()))
+            : List.of());
   }
 
   /**
@@ -80,7 +88,7 @@ public final class Statements {
       values.add(Variables.requireCount(write.variables(), batch.values.get(values.size())));
     }
     return new WriteStatement(
-            getBatchKind(batch.type == BatchType.LOGGED), modifications, List.of())
+            getBatchKind(batch.type == BatchType.LOGGED), modifications, List.of(), List.of())
         .bindValues(values, batch.consistency);
   }
 }

@@ -11,7 +11,9 @@ import io.batondb.protocol.Diagnostics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects the name and type of each bind marker while a statement is prepared. */
 final class Variables {
   private final SortedMap<Integer, ColumnSpec> specs = new TreeMap<>();
+  private final Map<TableColumn, Integer> lastMarkers = new HashMap<>();
 
   /** Converts the literal or marker {@code term} to a value of {@code column}. */
   Operand createOperand(TableView table, TableColumn column, Term term) {
     if (term instanceof Term.Marker marker) {
       addMarker(table, marker, column.name(), WireValues.getRawType(column.type()));
+      lastMarkers.merge(column, marker.index(), Math::max);
       return new Operand(column, marker.index(), null);
     }
     try {
@@ -44,6 +48,14 @@ final class Variables {
 
   List<ColumnSpec> listSpecs() {
     return List.copyOf(specs.values());
+  }
+
+  /** Returns {@link PreparedStatement#getPartitionKeyIndexes} for a statement with one table. */
+  List<Integer> findPartitionKeyIndexes(TableView table) {
+    List<TableColumn> columns = table.keyColumns().subList(0, table.partitionColumnCount());
+    return columns.stream().allMatch(lastMarkers::containsKey)
+        ? columns.stream().map(lastMarkers::get).toList()
+        : List.of();
   }
 
   /** Returns one value of {@code options} for each of {@code specs}, or throws INVALID. */

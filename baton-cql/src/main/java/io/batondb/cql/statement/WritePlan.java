@@ -7,6 +7,7 @@ import io.batondb.client.TableHandle;
 import io.batondb.cql.syntax.CqlException;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.RowUpdate;
+import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowRange;
 import java.nio.ByteBuffer;
@@ -58,6 +59,17 @@ final class WritePlan {
     byte[] encoded = table.getCodec().encodeKey(key);
     countElements(key.size() + cellCount, encoded.length);
     return getGroup(table, encoded).rows.computeIfAbsent(encoded, _ -> new RowChange(key));
+  }
+
+  /** Counts the partition key that {@code keyValues} begin with, even if its ranges are empty. */
+  void addPartitionKey(TableView table, List<Object> keyValues) {
+    Object partitionKey =
+        RowCodec.toPartitionKey(keyValues.subList(0, table.partitionColumnCount()));
+    byte[] prefix =
+        Objects.requireNonNull(
+            table.getCodec().createRange(partitionKey, List.of(), List.of(), false).prefix());
+    countElements(1, prefix.length);
+    getGroup(table, prefix);
   }
 
   void addRangeDelete(TableView table, RowRange range) {
@@ -127,6 +139,14 @@ final class WritePlan {
     if (!group.rangeDeletes.isEmpty()) {
       throw CqlException.unsupported(
           "a batch that deletes a range or all rows of a partition key, and also writes single rows of that key");
+    }
+    // That is a delete of a partition key, which Cassandra puts before the writes under a
+    // condition.
+    if (group.table.keyColumns().size() == group.table.partitionColumnCount()
+        && changes.getFirst().hasCondition()
+        && changes.getFirst().isDeletedAndWritten()) {
+      throw CqlException.unsupported(
+          "a batch with IF that both deletes and writes a row of a table without clustering columns");
     }
     if (changes.size() > RowUpdate.MAX_ATOMIC_BATCH_SIZE) {
       throw CqlException.invalid(

@@ -14,7 +14,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One write, or the writes of a batch. */
-record WriteStatement(Kind kind, List<Modification> modifications, List<ColumnSpec> variables)
+record WriteStatement(
+    Kind kind,
+    List<Modification> modifications,
+    List<ColumnSpec> variables,
+    List<Integer> partitionKeyIndexes)
     implements PreparedStatement {
   enum Kind {
     SINGLE,
@@ -23,6 +27,10 @@ record WriteStatement(Kind kind, List<Modification> modifications, List<ColumnSp
   }
 
   WriteStatement {
+    if (modifications.stream().anyMatch(Modification::hasCondition)
+        && modifications.stream().anyMatch(Modification::hasIn)) {
+      throw CqlException.invalid("a statement or batch with IF cannot have IN in WHERE");
+    }
     long tableCount =
         modifications.stream()
             .map(modification -> modification.getTable().name())
@@ -53,7 +61,7 @@ record WriteStatement(Kind kind, List<Modification> modifications, List<ColumnSp
 
   @Override
   public int[] getPartitionKeyIndexes() {
-    return modifications.isEmpty() ? new int[0] : modifications.getLast().findPartitionKeyIndexes();
+    return partitionKeyIndexes.stream().mapToInt(Integer::intValue).toArray();
   }
 
   @Override
@@ -70,7 +78,8 @@ record WriteStatement(Kind kind, List<Modification> modifications, List<ColumnSp
 
   /** {@code values} has those of each modification. */
   Execution bindValues(List<List<@Nullable ByteBuffer>> values, int consistency) {
-    if (consistency == ConsistencyLevel.SERIAL || consistency == ConsistencyLevel.LOCAL_SERIAL) {
+    if ((consistency == ConsistencyLevel.SERIAL || consistency == ConsistencyLevel.LOCAL_SERIAL)
+        && (kind == Kind.SINGLE || modifications.stream().anyMatch(Modification::hasCondition))) {
       throw CqlException.invalid(
           "SERIAL and LOCAL_SERIAL are levels for reads; a write sets them as its serial consistency level");
     }

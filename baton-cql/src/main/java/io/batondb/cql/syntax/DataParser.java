@@ -4,7 +4,9 @@ import io.batondb.cql.syntax.Statement.Assignment;
 import io.batondb.cql.syntax.Statement.Modification;
 import io.batondb.cql.syntax.Statement.Ordering;
 import io.batondb.cql.syntax.Statement.Selector;
+import io.batondb.protocol.Diagnostics;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 
 /** Parses the statements that read or write rows. */
@@ -131,6 +133,13 @@ final class DataParser {
     refuseUsing();
     tokens.consume("set");
     List<Assignment> assignments = tokens.readList(",", this::parseAssignment);
+    var columns = new HashSet<String>();
+    for (Assignment assignment : assignments) {
+      if (!columns.add(assignment.column())) {
+        throw CqlException.syntax(
+            "column %s is set twice", Diagnostics.describeValue(assignment.column()));
+      }
+    }
     List<Relation> where = parseWhere();
     boolean ifExists = tryConsumeIfExists();
     return new Statement.Update(table, assignments, where, ifExists, parseConditions(ifExists));

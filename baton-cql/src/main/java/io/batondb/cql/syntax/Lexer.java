@@ -66,7 +66,11 @@ final class Lexer {
     while (true) {
       offset = skipWhile(offset, character -> " \t\r\n".indexOf(character) >= 0);
       if (text.startsWith("--", offset) || text.startsWith("//", offset)) {
+        int start = offset;
         offset = skipWhile(offset, character -> character != '\n' && character != '\r');
+        if (offset == text.length()) {
+          throw createError(start, "the comment has no closing line break");
+        }
       } else if (text.startsWith("/*", offset)) {
         offset = findEnd("*/", "comment");
       } else {

@@ -117,6 +117,12 @@ final class TermParser {
           new Term.Tuple(
               tokens.tryConsume("(", ")") ? List.of() : tokens.readParenthesized(parseOperand));
     }
+    if (isTuple
+        && operator == Operator.IN
+        && value instanceof Term.Tuple list
+        && list.elements().stream().map(Term::getClass).distinct().count() > 1) {
+      throw CqlException.syntax("the operands of IN must be all tuples, or all bind markers");
+    }
     return new Relation(columns, isTuple, operator, value);
   }
 

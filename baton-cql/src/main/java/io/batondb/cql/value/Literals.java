@@ -9,7 +9,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
@@ -24,9 +23,9 @@ public final class Literals {
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
   private static final Pattern TIMESTAMP =
       Pattern.compile(
-          "(?<year>\\d{4})-(?<month>\\d\\d?)-(?<day>\\d\\d?)"
+          "(?<date>\\d{4}-\\d\\d-\\d\\d)"
               + "(?:[T ](?<time>\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?))?"
-              + "(?: ?(?<zone>Z|UTC|GMT|[+-]\\d\\d(?::?\\d\\d)?))?");
+              + "(?: ?(?<offset>Z|[+-]\\d\\d(?::?\\d\\d)?)| UTC)?");
 
   private Literals() {}
 
@@ -55,7 +54,7 @@ public final class Literals {
         case INT -> Integer.valueOf(text);
         case BIGINT -> Long.valueOf(text);
         case FLOAT -> Float.valueOf(text);
-        case DOUBLE -> Double.valueOf(text);
+        case DOUBLE -> parseDouble(text);
         case TIMESTAMP -> parseTimestamp(text);
         case DATE -> parseDate(text);
         case UUID, TIMEUUID -> WireValues.requireVersion(type, UUID.fromString(text));
@@ -78,26 +77,39 @@ public final class Literals {
     };
   }
 
+  private static double parseDouble(String text) {
+    double value = Double.parseDouble(text);
+    if (Double.isInfinite(value) && !text.endsWith("Infinity")) {
+      throw CqlException.unsupported("a literal beyond the range of double");
+    }
+    return value;
+  }
+
+  /** Cassandra takes further forms, such as 30 February, and zones by their names. */
   private static Instant parseTimestamp(String text) {
     if (INTEGER.matcher(text).matches()) {
-      return Instant.ofEpochMilli(Long.parseLong(text));
+      return WireValues.toTimestamp(Long.parseLong(text));
     }
     Matcher parts = TIMESTAMP.matcher(text);
     if (!parts.matches()) {
-      throw CqlException.invalid(
-          "timestamp %s is neither milliseconds nor yyyy-mm-dd[ hh:mm[:ss[.fff]]][Z|+hhmm]",
-          Diagnostics.describeValue(text));
+      throw createTimestampRefusal(text);
     }
     String time = parts.group("time");
-    String zone = parts.group("zone");
-    return LocalDate.of(
-            Integer.parseInt(parts.group("year")),
-            Integer.parseInt(parts.group("month")),
-            Integer.parseInt(parts.group("day")))
-        .atTime(time == null ? LocalTime.MIDNIGHT : LocalTime.parse(time))
-        .atZone(zone == null ? ZoneOffset.UTC : ZoneId.of(zone))
-        .toInstant()
-        .truncatedTo(ChronoUnit.MILLIS);
+    String offset = parts.group("offset");
+    try {
+      return LocalDate.parse(parts.group("date"))
+          .atTime(time == null ? LocalTime.MIDNIGHT : LocalTime.parse(time))
+          .toInstant(offset == null ? ZoneOffset.UTC : ZoneOffset.of(offset))
+          .truncatedTo(ChronoUnit.MILLIS);
+    } catch (DateTimeException outOfRange) {
+      throw createTimestampRefusal(text);
+    }
+  }
+
+  private static CqlException createTimestampRefusal(String text) {
+    return CqlException.unsupported(
+        "the timestamp %s; write milliseconds, or a valid yyyy-mm-dd[ hh:mm[:ss[.fff]]][Z|+hhmm]"
+            .formatted(Diagnostics.describeValue(text)));
   }
 
   private static LocalDate parseDate(String text) {

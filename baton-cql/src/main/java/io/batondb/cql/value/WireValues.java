@@ -84,7 +84,7 @@ public final class WireValues {
       case BIGINT -> bytes.getLong(findStart(type, bytes, Long.BYTES));
       case FLOAT -> bytes.getFloat(findStart(type, bytes, Float.BYTES));
       case DOUBLE -> bytes.getDouble(findStart(type, bytes, Double.BYTES));
-      case TIMESTAMP -> Instant.ofEpochMilli(bytes.getLong(findStart(type, bytes, Long.BYTES)));
+      case TIMESTAMP -> toTimestamp(bytes.getLong(findStart(type, bytes, Long.BYTES)));
       case DATE ->
           LocalDate.ofEpochDay(
               Integer.toUnsignedLong(bytes.getInt(findStart(type, bytes, Integer.BYTES)))
@@ -134,6 +134,15 @@ public final class WireValues {
           "a list or tuple ends after %d bytes of a length", input.remaining());
     }
     return input.getInt();
+  }
+
+  /** A stored timestamp has microseconds in 64 bits. */
+  static Instant toTimestamp(long millis) {
+    if (millis > Long.MAX_VALUE / 1000 || millis < Long.MIN_VALUE / 1000) {
+      throw CqlException.unsupported(
+          "a timestamp more than 292,000 years from 1970, such as " + millis);
+    }
+    return Instant.ofEpochMilli(millis);
   }
 
   static String requireAscii(String text) {
