@@ -84,6 +84,13 @@ final class RangeDeleteWorkload {
             fromHop == 0 ? List.of() : List.of(fromHop),
             toHop == HOP_COUNT ? List.of() : List.of(toHop),
             false);
+    // The same rows, by the other kind of bound. The successor of -1 is a shorter key.
+    if (events.drawChance(0.3)) {
+      range = range.withAfter(fromHop - 1);
+    }
+    if (events.drawChance(0.3)) {
+      range = range.withThrough(toHop - 1);
+    }
     recordOutcome(
         writer.beginRangeDelete(listKeys(parcel, fromHop, toHop)),
         client.deleteRange(TABLE, range));
