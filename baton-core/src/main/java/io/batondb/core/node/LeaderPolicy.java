@@ -2,6 +2,7 @@ package io.batondb.core.node;
 
 import io.batondb.core.common.ProblemSource;
 import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.PauseWindow;
 import io.batondb.core.control.detector.FailureDetector;
 import io.batondb.core.control.detector.LoadShare;
 import io.batondb.core.control.detector.ServerCondition;
@@ -149,10 +150,7 @@ public final class LeaderPolicy implements ProblemSource {
     demotedTickCount = detector.isDemoted() ? demotedTickCount + 1 : 0;
     saturatedTickCount = detector.isClusterSaturated() ? saturatedTickCount + 1 : 0;
     cutOffTickCount = context.peers().isAloneCutFromOtherCluster() ? cutOffTickCount + 1 : 0;
-    if (!context.pauseWindow().isOpen()) {
-      // A client that moves repeats its writes, which would then be the last of the backlog.
-      clientPercent = detector.getLoadShare().getClientPercent();
-    }
+    updateClientPercent();
     if (!isOffline()) {
       shedLeaderships();
     }
@@ -160,6 +158,18 @@ public final class LeaderPolicy implements ProblemSource {
       balanceLeaders();
     }
     changeLog.logChanges(shard.getReplicas());
+  }
+
+  /** A gateway gets the answers to a whole pause at once. No client returns before that. */
+  private void updateClientPercent() {
+    LoadShare share = detector.getLoadShare();
+    PauseWindow window = context.pauseWindow();
+    if (window.isFenceNear() || window.isOpen()) {
+      clientPercent =
+          share.isRecentlyOverloaded() ? 0 : Math.min(clientPercent, share.getClientPercent());
+    } else {
+      clientPercent = share.getClientPercent();
+    }
   }
 
   /** Passes on the leaderships above this server's share. Only a fault moves one in a pause. */
@@ -313,7 +323,9 @@ public final class LeaderPolicy implements ProblemSource {
 
   private boolean isReturnable(Replica replica) {
     int preferredId = getPreferredId(replica);
+    // A transfer passes through the successor three times, while the partition's writes wait.
     return isReadyToLead(preferredId)
+        && !detector.isLaterThanSelf(preferredId)
         && successors.isWithinShare(
             replica.getPartition(), preferredId, detector.getAcceptedPercent(preferredId));
   }

@@ -46,6 +46,9 @@ public final class FailureDetector {
   /** Full buffers refuse writes, so the leaderships leave between 200 and 400 ms. */
   private static final double STORAGE_TICK_WEIGHT = 2;
 
+  /** Two ticks of the last second. */
+  private static final int OVERLOAD_MARGIN_PERCENT = 8;
+
   private static final int SATURATION_START_PERCENT = 85;
   private static final int SATURATION_END_PERCENT = 75;
 
@@ -129,7 +132,7 @@ public final class FailureDetector {
   }
 
   private @Nullable Suspicion evaluatePeer(PeerMonitor peer, List<PeerMonitor> neighbors) {
-    double delayMillis = peer.getLastingDelayMillis();
+    double delayMillis = Math.max(peer.getOverdueMillis(), peer.getRepeatedRoundTripMillis());
     double meanMillis = peer.getStatistics().getMeanMillis();
     if (neighbors.size() < 2
         || (delayMillis < MIN_TIMEOUT_MILLIS && meanMillis < MIN_SLOW_MEAN_MILLIS)) {
@@ -144,8 +147,10 @@ public final class FailureDetector {
                 other -> Math.max(other.getStatistics().getPeakMillis(), other.getDelayMillis())));
     double loadFactor =
         mayHaveExtraLoad(peer) ? 1 + Math.min(1, RING_NEIGHBOR_COUNT / neighbors.size()) : 1;
-    if (delayMillis
-        >= Math.max(loadFactor * MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * baselinePeakMillis)) {
+    // More load lengthens the queues, but the ticks that send the probes do not wait in them.
+    if (delayMillis >= TIMEOUT_PEAK_FACTOR * baselinePeakMillis
+        && (peer.getOverdueMillis() >= MIN_TIMEOUT_MILLIS
+            || delayMillis >= loadFactor * MIN_TIMEOUT_MILLIS)) {
       return Suspicion.UNRESPONSIVE;
     }
     double baselineMeanMillis =
@@ -245,6 +250,12 @@ public final class FailureDetector {
    */
   public int getAcceptedPercent(int serverId) {
     return isAvailable(serverId) ? getReportedLoad(serverId).leaderPercent() : 0;
+  }
+
+  /** Returns whether the peer {@code serverId} has lately had more late ticks than this server. */
+  public boolean isLaterThanSelf(int serverId) {
+    return getReportedLoad(serverId).overloadPercent()
+        >= load.overloadPercent() + OVERLOAD_MARGIN_PERCENT;
   }
 
   /** Returns whether the peer {@code serverId} responds in time, and is not saturated. */

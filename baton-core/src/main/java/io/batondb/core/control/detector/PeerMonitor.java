@@ -125,15 +125,17 @@ final class PeerMonitor {
    * Returns the last round trip, or the time by which the next probe is overdue if that is more.
    */
   double getDelayMillis() {
-    return Math.max(roundTripNanos, probeAgeNanos - FailureDetector.TICK_NANOS) / 1e6;
+    return Math.max(roundTripNanos / 1e6, getOverdueMillis());
   }
 
-  /** Like {@link #getDelayMillis}, without one late probe, whose sender is running again. */
-  double getLastingDelayMillis() {
-    return Math.max(
-            Math.min(roundTripNanos, previousRoundTripNanos),
-            probeAgeNanos - FailureDetector.TICK_NANOS)
-        / 1e6;
+  /** Returns the time by which the next probe is overdue, which is negative until then. */
+  double getOverdueMillis() {
+    return (probeAgeNanos - FailureDetector.TICK_NANOS) / 1e6;
+  }
+
+  /** Returns the shorter of the last two round trips. One late probe is a stall that has ended. */
+  double getRepeatedRoundTripMillis() {
+    return Math.min(roundTripNanos, previousRoundTripNanos) / 1e6;
   }
 
   DelayStatistics getStatistics() {
