@@ -123,7 +123,7 @@ class CopyRestartScenarioTest extends RunCopyTestBase {
   }
 
   @SeededTest
-  void runsOfAPartitionThatHasBeenPlacedElsewhereAreDeleted(long seed) {
+  void runsThatNoSenderContinuesAreDeleted(long seed) {
     startSimulation(seed, 4, 1);
     simulation.awaitResult(
         simulation.getOperator().drainServer(getReplicas(EAST).getLast().toString()));

@@ -12,7 +12,6 @@ import io.batondb.protocol.runtime.Lane;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -29,11 +28,6 @@ import org.slf4j.LoggerFactory;
 final class SnapshotFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotFetcher.class);
 
-  /** With pages of the default size 8 MiB, which is 120 MB/s at a round trip of 70 ms. */
-  private static final int MAX_WINDOW_PAGES = 32;
-
-  private static final int MIN_WINDOW_PAGES = 2;
-
   /** The sender repeats its offer until it has seen that the snapshot is installed. */
   private static final long OFFER_TIMEOUT_MILLIS = 2000;
 
@@ -43,15 +37,12 @@ final class SnapshotFetcher {
   private final ShardContext context;
   private final int partition;
   private final BooleanSupplier canTakePages;
-  private final CopyThrottle throttle;
+  private final FetchWindow window;
   private final SpaceBackoff backoff;
   private @Nullable Transfer transfer;
   private @Nullable Transfer finished;
   private @Nullable ReceivedRuns runs;
   private long runsOfferedAtNanos;
-
-  /** The received pages that keep their part of the window until they fit the rate. */
-  private int throttledPageCount;
 
   private enum Phase {
     FETCHING,
@@ -91,7 +82,7 @@ final class SnapshotFetcher {
 
   SnapshotFetcher(
       ShardContext context, int partition, SnapshotSlots slots, BooleanSupplier canTakePages) {
-    throttle = slots.getThrottle();
+    window = new FetchWindow(context, slots.getThrottle(), this::advance);
     runs = slots.getInterruptedImports().takeRuns(partition);
     runsOfferedAtNanos = context.getNanoTime();
     this.context = context;
@@ -365,24 +356,7 @@ final class SnapshotFetcher {
           corruptIds -> onPageStored(current.serverId, corruptIds),
           () -> abortTransfer(CopyFailure.NO_SPACE));
       context.copyReservations().setReservation(partition, received.getMissingDiskBytes());
-      throttlePage(page.data().length);
-    }
-  }
-
-  private void throttlePage(int byteCount) {
-    Duration delay =
-        throttle.reservePage(
-            CopyThrottle.Direction.RECEIVED, byteCount, Long.MAX_VALUE, context.getNanoTime());
-    if (!delay.isZero()) {
-      throttledPageCount++;
-      context
-          .scheduler()
-          .schedule(
-              delay,
-              () -> {
-                throttledPageCount--;
-                advance();
-              });
+      window.recordPage(page.data().length);
     }
   }
 
@@ -482,25 +456,10 @@ final class SnapshotFetcher {
   }
 
   private boolean tryExtendWindow(Transfer current) {
-    // The windows of all copies take at most a quarter of the memory for log entries.
-    long windowBytes =
-        context.settings().cacheBytes() / 4 / Math.max(1, context.copyReservations().getCount());
-    int windowPages =
-        Math.clamp(
-            windowBytes / context.settings().getSnapshotPageBytes(),
-            MIN_WINDOW_PAGES,
-            MAX_WINDOW_PAGES);
     long pageLimit =
-        current.cursor.pageNumber()
-            + (current.cursor.isHeader()
-                ? 1
-                : windowPages
-                    - Math.max(throttledPageCount, runs == null ? 0 : runs.getPendingPageCount()));
-    // Each request costs both owner threads a message, so one allows a quarter of the window.
-    long minStep = current.cursor.part() == Part.RUNS ? Math.max(1, windowPages / 4) : 1;
-    if ((pageLimit - current.pageLimit < minStep
-            && (pageLimit <= current.pageLimit || current.cursor.pageNumber() < current.pageLimit))
-        || !canTakePages.getAsBoolean()) {
+        window.computePageLimit(
+            current.cursor, current.pageLimit, runs == null ? 0 : runs.getPendingPageCount());
+    if (pageLimit == current.pageLimit || !canTakePages.getAsBoolean()) {
       return false;
     }
     current.pageLimit = pageLimit;
