@@ -107,7 +107,12 @@ final class ClientGroup implements AutoCloseable {
   CompletableFuture<Measurement> startWrites(Timeline timeline) {
     slowWrites.setMeasurementStart(
         Instant.now().plusNanos(timeline.measureNanos() - System.nanoTime()));
-    return startRequests(timeline, workload.clientRate(), this::sendWrite, slowWrites::recordWrite);
+    return startRequests(
+        RequestKind.CLIENT,
+        timeline,
+        workload.clientRate(),
+        this::sendWrite,
+        slowWrites::recordWrite);
   }
 
   /** Call this once the result of {@link #startWrites} is complete. */
@@ -116,11 +121,16 @@ final class ClientGroup implements AutoCloseable {
   }
 
   CompletableFuture<Measurement> startReads(Timeline timeline) {
-    return startRequests(timeline, workload.readRate(), this::sendRead, (_, _, _, _) -> {});
+    return startRequests(
+        RequestKind.READ, timeline, workload.readRate(), this::sendRead, (_, _, _, _) -> {});
   }
 
   private CompletableFuture<Measurement> startRequests(
-      Timeline timeline, double rate, RequestPacer.Sender sender, RequestPacer.Observer observer) {
+      RequestKind kind,
+      Timeline timeline,
+      double rate,
+      RequestPacer.Sender sender,
+      RequestPacer.Observer observer) {
     int maxInFlightCount =
         Double.isInfinite(rate)
             ? workload.concurrency()
@@ -132,7 +142,8 @@ final class ClientGroup implements AutoCloseable {
         maxInFlightCount,
         sender,
         context.getFindings(),
-        observer);
+        observer,
+        context.getSchedules(kind));
   }
 
   private Series selectSeries() {

@@ -93,7 +93,8 @@ public final class EchoClients {
             onFinished -> connections.get(random.nextInt(connectionCount)).sendRequest(onFinished),
             new Findings(),
             (offsetNanos, _, starvedNanos, _) ->
-                maxStarvedNanos = Math.max(maxStarvedNanos, offsetNanos < 0 ? 0 : starvedNanos)),
+                maxStarvedNanos = Math.max(maxStarvedNanos, offsetNanos < 0 ? 0 : starvedNanos),
+            new ArrayList<>()),
         measurement -> measurement);
   }
 

@@ -3,15 +3,19 @@ package io.batondb.bench.load;
 import io.batondb.bench.check.Findings;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import org.HdrHistogram.Histogram;
 
 /**
  * Sends requests at a fixed rate whether or not earlier ones have been answered, or in a closed
  * loop, and measures each from the time at which it was due. It runs on its scheduler's thread.
+ *
+ * <p>An open loop also sends the overdue requests of the process's other threads, so that a thread
+ * whose CPU is withheld builds no backlog. See journal/generator-cost.md.
  */
 final class RequestPacer {
   /** Bounds the timer wake-ups at high rates. The delay counts as latency. */
@@ -22,6 +26,9 @@ final class RequestPacer {
 
   /** Bounds the time for which a backlog keeps the thread from its sockets. */
   private static final int MAX_REQUESTS_PER_TICK = 256;
+
+  /** Another thread's request is overdue after this time. */
+  private static final long OVERDUE_NANOS = 10_000_000;
 
   /** How long after the end a backlog is still sent. */
   private static final long BACKLOG_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -55,13 +62,12 @@ final class RequestPacer {
   private final Sender sender;
   private final Findings findings;
   private final boolean closedLoop;
-  private final double rate;
-  private final double phase;
+  private final RequestSchedule schedule;
+  private final List<RequestSchedule> sharedSchedules;
   private final int maxInFlightCount;
   private final Histogram latencyMicros = Measurement.createHistogram();
   private final long[] maxMicrosBySlot;
   private final CompletableFuture<Measurement> result = new CompletableFuture<>();
-  private long sentCount;
   private long successCount;
   private int inFlightCount;
 
@@ -75,7 +81,8 @@ final class RequestPacer {
       int maxInFlightCount,
       Sender sender,
       Findings findings,
-      Observer observer) {
+      Observer observer,
+      List<RequestSchedule> sharedSchedules) {
     this.scheduler = scheduler;
     this.observer = observer;
     this.timeline = timeline;
@@ -83,8 +90,8 @@ final class RequestPacer {
     this.findings = findings;
     this.maxInFlightCount = maxInFlightCount;
     closedLoop = Double.isInfinite(rate);
-    this.rate = rate;
-    phase = ThreadLocalRandom.current().nextDouble();
+    schedule = new RequestSchedule(timeline, rate);
+    this.sharedSchedules = sharedSchedules;
     maxMicrosBySlot =
         new long[(int) Math.ceilDiv(timeline.getDurationNanos(), Measurement.SLOT_NANOS)];
   }
@@ -101,9 +108,19 @@ final class RequestPacer {
       Sender sender,
       Findings findings) {
     return startRequests(
-        scheduler, timeline, rate, maxInFlightCount, sender, findings, (_, _, _, _) -> {});
+        scheduler,
+        timeline,
+        rate,
+        maxInFlightCount,
+        sender,
+        findings,
+        (_, _, _, _) -> {},
+        new ArrayList<>());
   }
 
+  /**
+   * @param sharedSchedules a thread-safe list, the same for all threads with this kind of request
+   */
   static CompletableFuture<Measurement> startRequests(
       Scheduler scheduler,
       Timeline timeline,
@@ -111,9 +128,19 @@ final class RequestPacer {
       int maxInFlightCount,
       Sender sender,
       Findings findings,
-      Observer observer) {
+      Observer observer,
+      List<RequestSchedule> sharedSchedules) {
     var pacer =
-        new RequestPacer(scheduler, timeline, rate, maxInFlightCount, sender, findings, observer);
+        new RequestPacer(
+            scheduler,
+            timeline,
+            rate,
+            maxInFlightCount,
+            sender,
+            findings,
+            observer,
+            sharedSchedules);
+    sharedSchedules.add(pacer.schedule);
     scheduler.execute(() -> pacer.scheduleTick(timeline.startNanos() - System.nanoTime()));
     return pacer.result;
   }
@@ -129,8 +156,18 @@ final class RequestPacer {
       return;
     }
     int count = 0;
-    for (; count < MAX_REQUESTS_PER_TICK && isRequestDue(nowNanos); count++) {
-      sendRequest(getDueNanos(nowNanos), System.nanoTime());
+    if (closedLoop) {
+      for (; count < MAX_REQUESTS_PER_TICK && isRequestDue(nowNanos); count++) {
+        sendRequest(nowNanos, System.nanoTime());
+      }
+    } else {
+      count = sendDueRequests(schedule, nowNanos, MAX_REQUESTS_PER_TICK);
+      for (RequestSchedule other : sharedSchedules) {
+        if (!other.isBlocked()) {
+          count += sendDueRequests(other, nowNanos - OVERDUE_NANOS, MAX_REQUESTS_PER_TICK - count);
+        }
+      }
+      schedule.setBlocked(inFlightCount >= maxInFlightCount);
     }
     if (inFlightCount >= maxInFlightCount || closedLoop) {
       blockedNanos += BLOCKED_TICK_NANOS;
@@ -141,15 +178,26 @@ final class RequestPacer {
     }
   }
 
-  private long getDueNanos(long nowNanos) {
-    return closedLoop ? nowNanos : timeline.getDueNanos(sentCount + phase, rate);
+  /** Returns how many requests it has sent, of those that were due by {@code limitNanos}. */
+  private int sendDueRequests(RequestSchedule source, long limitNanos, int maxCount) {
+    int count = 0;
+    for (; count < maxCount && inFlightCount < maxInFlightCount; count++) {
+      long index = source.tryClaimRequest(limitNanos);
+      if (index < 0) {
+        break;
+      }
+      sendRequest(source.getDueNanos(index), System.nanoTime());
+    }
+    return count;
   }
 
+  private long getDueNanos(long nowNanos) {
+    return closedLoop ? nowNanos : schedule.getNextDueNanos();
+  }
+
+  /** For a closed loop. */
   private boolean isRequestDue(long nowNanos) {
-    long dueNanos = getDueNanos(nowNanos);
-    return inFlightCount < maxInFlightCount
-        && dueNanos - nowNanos <= 0
-        && !timeline.isAfterEnd(dueNanos);
+    return inFlightCount < maxInFlightCount && !timeline.isAfterEnd(nowNanos);
   }
 
   private boolean isSendingOver(long nowNanos) {
@@ -158,7 +206,6 @@ final class RequestPacer {
   }
 
   private void sendRequest(long dueNanos, long nowNanos) {
-    sentCount++;
     inFlightCount++;
     long delayNanos = nowNanos - dueNanos;
     blockedNanos = Math.min(blockedNanos, delayNanos);
@@ -198,13 +245,13 @@ final class RequestPacer {
    * the percentiles.
    */
   private void abandonBacklog(long nowNanos) {
-    long firstUnsent = sentCount;
-    for (; !timeline.isAfterEnd(getDueNanos(nowNanos)); sentCount++) {
-      long delayNanos = nowNanos - getDueNanos(nowNanos);
-      recordLatency(
-          getDueNanos(nowNanos), nowNanos, delayNanos, Math.max(0, delayNanos - blockedNanos));
+    long count = 0;
+    for (long index; (index = schedule.tryClaimRequest(timeline.endNanos())) >= 0; count++) {
+      long dueNanos = schedule.getDueNanos(index);
+      long delayNanos = nowNanos - dueNanos;
+      recordLatency(dueNanos, nowNanos, delayNanos, Math.max(0, delayNanos - blockedNanos));
     }
-    long unsentCount = sentCount - firstUnsent;
+    long unsentCount = count;
     findings.addFindings(
         Findings.Kind.UNSENT_REQUEST,
         unsentCount,
@@ -219,7 +266,9 @@ final class RequestPacer {
       scheduleTick(BLOCKED_TICK_NANOS);
       return;
     }
-    abandonBacklog(nowNanos);
+    if (!closedLoop) {
+      abandonBacklog(nowNanos);
+    }
     result.complete(
         new Measurement(
             successCount,

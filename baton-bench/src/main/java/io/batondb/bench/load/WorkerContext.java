@@ -20,7 +20,10 @@ import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ final class WorkerContext {
   private final ScanRows rows;
   private final Findings findings = new Findings();
   private final List<Series> series = new ArrayList<>();
+  private final Map<RequestKind, List<RequestSchedule>> schedules = new ConcurrentHashMap<>();
 
   /**
    * Fails with the first exception of the generator itself. Otherwise the run would wait for its
@@ -67,6 +71,11 @@ final class WorkerContext {
 
   List<Series> getSeries() {
     return series;
+  }
+
+  /** Returns the schedules of all threads that send requests of {@code kind}. */
+  List<RequestSchedule> getSchedules(RequestKind kind) {
+    return schedules.computeIfAbsent(kind, _ -> new CopyOnWriteArrayList<>());
   }
 
   /** Returns how many rows or reads the process may have in flight in an open loop. */

@@ -6,7 +6,12 @@ import io.batondb.bench.check.Findings;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +52,38 @@ class RequestPacerTest {
     assertThat(result.decodeHistogram().getTotalCount()).isEqualTo(100);
     assertThat(result.decodeHistogram().getValueAtPercentile(50)).isGreaterThan(400_000);
     assertThat(result.count()).as("requests that succeeded before the end").isZero();
+  }
+
+  @Test
+  void overdueRequestsOfAStalledThreadAreSentOnceAndTimedFromTheirDueTime() {
+    Timeline timeline = createTimeline();
+    var schedules = new CopyOnWriteArrayList<RequestSchedule>();
+    var resume = new CompletableFuture<Boolean>();
+    try (var stalled = NettyRuntime.create("stalled", MessageCodec.CLIENT, 0, Map.of())) {
+      stalled.getScheduler().execute(resume::join);
+      List<CompletableFuture<Measurement>> results =
+          Stream.of(stalled, runtime)
+              .map(each ->
+                  RequestPacer.startRequests(
+                      each.getScheduler(),
+                      timeline,
+                      1000,
+                      100,
+                      onFinished -> onFinished.accept(1),
+                      findings,
+                      (_, _, _, _) -> {},
+                      schedules))
+              .toList();
+
+      Histogram latencyMicros = results.getLast().join().decodeHistogram();
+      resume.complete(true);
+
+      long stalledCount = results.getFirst().join().decodeHistogram().getTotalCount();
+      assertThat(latencyMicros.getTotalCount() + stalledCount).isEqualTo(2000);
+      assertThat(stalledCount).isLessThan(1000);
+      assertThat(latencyMicros.getCountBetweenValues(9_900, latencyMicros.getMaxValue()))
+          .isGreaterThanOrEqualTo(1000 - stalledCount);
+    }
   }
 
   @Test
