@@ -6,6 +6,7 @@ import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.RowCondition;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ParcelModel(@Nullable String versionColumn, Map<Object, Entry> entries) {
   static final String SORT_COLUMN = "hop";
+  private static final Set<String> KEY_COLUMNS = Set.of("parcel", SORT_COLUMN);
 
   /** {@code row} has no null column, and is null after a delete. */
-  record Entry(long version, @Nullable Map<String, Object> row) {}
+  record Entry(long version, @Nullable Map<String, Object> row, boolean isImplicit) {}
 
   static @Nullable Map<String, Object> removeNulls(@Nullable Map<String, ?> row) {
     if (row == null) {
@@ -37,7 +39,7 @@ record ParcelModel(@Nullable String versionColumn, Map<Object, Entry> entries) {
   }
 
   private Entry getEntry(Map<String, ?> key) {
-    return entries.getOrDefault(key.get(SORT_COLUMN), new Entry(0, null));
+    return entries.getOrDefault(key.get(SORT_COLUMN), new Entry(0, null, false));
   }
 
   Set<Map<String, Object>> collectRows() {
@@ -62,7 +64,23 @@ record ParcelModel(@Nullable String versionColumn, Map<Object, Entry> entries) {
                 .allMatch(column ->
                     Objects.equals(
                         row == null ? null : row.get(column.getKey()), column.getValue()))
+            && condition.comparisons().stream().allMatch(comparison -> isSatisfied(comparison, row))
             && createEntry(write, leaderVersion).version() >= getEntry(write.row()).version());
+  }
+
+  /** The compared columns have ASCII text. */
+  private static boolean isSatisfied(
+      Condition.Comparison comparison, @Nullable Map<String, Object> row) {
+    var text = (String) (row == null ? null : row.get(comparison.column()));
+    List<?> values = comparison.values();
+    return switch (comparison.operator()) {
+      case EQUAL -> values.contains(text);
+      case NOT_EQUAL -> !values.contains(text);
+      case LESS -> text != null && text.compareTo((String) values.getFirst()) < 0;
+      case LESS_OR_EQUAL -> text != null && text.compareTo((String) values.getFirst()) <= 0;
+      case GREATER -> text != null && text.compareTo((String) values.getFirst()) > 0;
+      case GREATER_OR_EQUAL -> text != null && text.compareTo((String) values.getFirst()) >= 0;
+    };
   }
 
   /** Returns the model after {@code write}, whose condition has held. */
@@ -77,16 +95,23 @@ record ParcelModel(@Nullable String versionColumn, Map<Object, Entry> entries) {
   }
 
   private Entry createEntry(RowWrite write, long leaderVersion) {
-    if (write.kind() == RowWrite.Kind.DELETE) {
-      return new Entry(leaderVersion, null);
-    }
+    Entry previous = getEntry(write.row());
     var row = new HashMap<String, @Nullable Object>();
-    if (write.kind() == RowWrite.Kind.PATCH) {
-      row.putAll(Objects.requireNonNullElse(findRow(write.row()), Map.of()));
+    if (write.kind() != RowWrite.Kind.PUT && previous.row() != null) {
+      row.putAll(previous.row());
     }
     row.putAll(write.row());
+    row.values().removeIf(Objects::isNull);
+    boolean isImplicit =
+        write.kind() == RowWrite.Kind.IMPLICIT_PATCH
+            && (previous.row() == null || previous.isImplicit());
+    if (write.kind() == RowWrite.Kind.DELETE
+        || (isImplicit && KEY_COLUMNS.containsAll(row.keySet()))) {
+      return new Entry(leaderVersion, null, false);
+    }
     return new Entry(
         row.get(versionColumn) instanceof Instant time ? Timestamps.toMicros(time) : leaderVersion,
-        removeNulls(row));
+        removeNulls(row),
+        isImplicit);
   }
 }

@@ -1,5 +1,7 @@
 package io.batondb.verification.history;
 
+import io.batondb.client.AtomicResult;
+import io.batondb.client.Condition;
 import io.batondb.client.ConditionalResult;
 import io.batondb.client.RowWrite;
 import io.batondb.protocol.Receipt;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * clients have seen them. The check runs each partition key's writes on a {@link ParcelModel} in
  * the order of their receipts.
  *
- * <p>Every put and patch must write a unique value. A key is checked until its first write with an
- * unknown outcome began, and all keys until a replay began. Not thread-safe.
+ * <p>A tag may be used in a condition only if its row has a value that no other write has. A key is
+ * checked until its first write with an unknown outcome began, and all keys until a replay began.
+ * Not thread-safe.
  */
 public final class UpdateHistory {
   private final History history;
@@ -41,7 +45,7 @@ public final class UpdateHistory {
     private final long startEpoch;
     private final long invokedAt = history.getTime();
     private long returnedAt = Write.NEVER;
-    private @Nullable ConditionalResult result;
+    private @Nullable AtomicResult result;
     private @Nullable Set<Map<String, Object>> rows;
 
     private Call(List<RowWrite> writes, long startEpoch) {
@@ -50,10 +54,17 @@ public final class UpdateHistory {
     }
 
     public void acknowledge(Receipt receipt) {
-      acknowledge(new ConditionalResult(true, receipt, null, null));
+      acknowledge(new AtomicResult(true, receipt, List.of()));
     }
 
     public void acknowledge(ConditionalResult outcome) {
+      Map<String, @Nullable Object> row = outcome.currentRow();
+      acknowledge(
+          new AtomicResult(
+              outcome.applied(), outcome.receipt(), row == null ? List.of() : List.of(row)));
+    }
+
+    public void acknowledge(AtomicResult outcome) {
       result = outcome;
       returnedAt = history.getTime();
     }
@@ -193,17 +204,26 @@ public final class UpdateHistory {
    */
   private boolean hasExpectedOutcome(
       Call call, List<ParcelModel> states, BooleanSupplier mayHaveLostRow) {
-    ConditionalResult result = Objects.requireNonNull(call.result);
-    RowWrite write = call.writes.getFirst();
-    Map<String, Object> currentRow = ParcelModel.removeNulls(result.currentRow());
+    AtomicResult result = Objects.requireNonNull(call.result);
+    List<?> currentRows = result.currentRows().stream().map(ParcelModel::removeNulls).toList();
+    Function<ParcelModel, List<?>> listConditionalRows =
+        state ->
+            call.writes.stream()
+                .filter(write -> !write.condition().equals(Condition.NONE))
+                .map(write -> state.findRow(write.row()))
+                .filter(Objects::nonNull)
+                .toList();
     return result.applied()
-            == states
-                .getFirst()
-                .isAccepted(
-                    write, rowsByTag.get(write.condition().tag()), result.receipt().version())
+            == call.writes.stream()
+                .allMatch(write ->
+                    states
+                        .getFirst()
+                        .isAccepted(
+                            write,
+                            rowsByTag.get(write.condition().tag()),
+                            result.receipt().version()))
         && (result.applied()
-            || states.stream()
-                .anyMatch(state -> Objects.equals(state.findRow(write.row()), currentRow))
+            || states.stream().map(listConditionalRows).anyMatch(currentRows::equals)
             || mayHaveLostRow.getAsBoolean());
   }
 

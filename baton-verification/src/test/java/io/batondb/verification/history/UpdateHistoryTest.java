@@ -6,6 +6,7 @@ import io.batondb.client.Condition;
 import io.batondb.client.ConditionalResult;
 import io.batondb.client.RowWrite;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.FieldComparison;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,19 @@ class UpdateHistoryTest {
   @Test
   void findsAWrongCurrentRow() {
     recordWrite(Condition.ifAbsent(), createRow(0, "second", 6), List.of(createRow(0, "third", 7)));
+    assertViolation(Violation.Rule.CONDITION);
+  }
+
+  @Test
+  void findsAnAtomicWriteThatHasIgnoredItsSecondCondition() {
+    var writes =
+        List.of(
+            new RowWrite(RowWrite.Kind.PATCH, createRow(1, "free", 7), Condition.ifAbsent()),
+            new RowWrite(
+                RowWrite.Kind.PATCH,
+                createRow(0, "third", 7),
+                Condition.NONE.andCompare("value", FieldComparison.Operator.LESS, "first")));
+    history.beginCall("p", writes, 1).acknowledge(new Receipt(1, 0, ++position, position));
     assertViolation(Violation.Rule.CONDITION);
   }
 

@@ -13,6 +13,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.FieldComparison;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
@@ -142,7 +143,7 @@ public final class UpdateWorkload implements SideWorkload {
   }
 
   private void startRequest(ClientCore client, RowKey key) {
-    switch (events.getRandom().nextInt(13)) {
+    switch (events.getRandom().nextInt(18)) {
       case 0 -> readParcels(client);
       case 1 -> readTag(client, key);
       case 2 -> {
@@ -163,8 +164,11 @@ public final class UpdateWorkload implements SideWorkload {
               List.of(key.toColumns()),
               () -> client.delete(table, key.toColumns()));
       case 5 -> updateRow(client, key, RowWrite.Kind.DELETE, key.toColumns());
-      case 12 -> deleteRange(client, key);
       case 6, 7 -> updateRow(client, key, RowWrite.Kind.PUT, createRow(key, true));
+      case 8, 9 -> writeAtomically(client, key.parcel());
+      case 10, 11, 12 ->
+          updateRow(client, key, RowWrite.Kind.IMPLICIT_PATCH, createImplicitRow(key));
+      case 13 -> deleteRange(client, key);
       default ->
           updateRow(client, key, RowWrite.Kind.PATCH, createRow(key, events.drawChance(0.7)));
     }
@@ -179,6 +183,8 @@ public final class UpdateWorkload implements SideWorkload {
             first.hop() == 0 ? List.of() : List.of(first.hop()),
             endHop == HOP_COUNT ? List.of() : List.of(endHop),
             false);
+    KeyRange sameRows =
+        events.drawChance(0.5) ? range : range.withAfter(first.hop() - 1).withThrough(endHop - 1);
     deployment.recordSideMutation(RowKey.createRangeEntry(first.parcel()).key(), null);
     writePlain(
         first,
@@ -186,7 +192,7 @@ public final class UpdateWorkload implements SideWorkload {
         LongStream.range(first.hop(), endHop)
             .mapToObj(hop -> new RowKey(first.parcel(), hop).toColumns())
             .toList(),
-        () -> client.deleteRange(table, range));
+        () -> client.deleteRange(table, sameRows));
   }
 
   /** The times are slightly late or early, and coarse, so that some are equal. */
@@ -198,6 +204,38 @@ public final class UpdateWorkload implements SideWorkload {
       row.put(TIME_COLUMN, Instant.ofEpochMilli(100 * tenths));
     }
     return row;
+  }
+
+  /** Returns a row with a value, or one that clears every column. */
+  private Map<String, ?> createImplicitRow(RowKey key) {
+    if (events.drawChance(0.6)) {
+      return createRow(key, true);
+    }
+    var row = new HashMap<String, @Nullable Object>(key.toColumns());
+    VALUE_COLUMNS.forEach(column -> row.put(column, null));
+    row.put(TIME_COLUMN, null);
+    return row;
+  }
+
+  private void writeAtomically(ClientCore client, String parcel) {
+    var writes = new ArrayList<RowWrite>();
+    for (int hop = events.getRandom().nextInt(2); hop < HOP_COUNT; hop++) {
+      var key = new RowKey(parcel, hop);
+      RowWrite.Kind kind = events.drawElement(List.of(RowWrite.Kind.values()));
+      Map<String, ?> row =
+          switch (kind) {
+            case PUT, PATCH -> createRow(key, true);
+            case IMPLICIT_PATCH -> createImplicitRow(key);
+            case DELETE -> key.toColumns();
+          };
+      writes.add(
+          new RowWrite(
+              kind,
+              row,
+              events.drawChance(0.5) ? drawCondition(lastRows.get(key)) : Condition.NONE));
+    }
+    UpdateHistory.Call call = beginCall(parcel, writes);
+    awaitOutcome(client.writeAtomically(table, writes), call::acknowledge, call::refuse);
   }
 
   private UpdateHistory.Call beginCall(String parcel, List<RowWrite> writes) {
@@ -221,8 +259,7 @@ public final class UpdateWorkload implements SideWorkload {
     awaitOutcome(send.get(), call::acknowledge, call::refuse);
   }
 
-  private void updateRow(
-      ClientCore client, RowKey key, RowWrite.Kind kind, Map<String, Object> row) {
+  private void updateRow(ClientCore client, RowKey key, RowWrite.Kind kind, Map<String, ?> row) {
     var write = new RowWrite(kind, row, drawCondition(lastRows.get(key)));
     UpdateHistory.Call call = beginCall(key.parcel(), List.of(write));
     awaitOutcome(
@@ -241,18 +278,27 @@ public final class UpdateWorkload implements SideWorkload {
 
   private Condition drawCondition(@Nullable TaggedRow lastRow) {
     String column = events.drawElement(VALUE_COLUMNS);
-    return switch (events.getRandom().nextInt(5)) {
+    return switch (events.getRandom().nextInt(6)) {
       case 0 -> Condition.ifAbsent();
       case 1 -> Condition.ifExists();
       case 2 -> lastRow == null ? Condition.NONE : Condition.ifUnchanged(lastRow.tag());
       case 3 -> Condition.ifEqual(column, lastRow == null ? null : lastRow.row().get(column));
+      case 4 ->
+          Condition.NONE.andCompare(
+              column,
+              events.drawElement(List.of(FieldComparison.Operator.values())),
+              Objects.requireNonNullElse(
+                  lastRow == null ? null : lastRow.row().get(column), table));
       default -> Condition.NONE;
     };
   }
 
   private void recordRow(RowKey key, TaggedRow row) {
-    history.recordTag(row.tag(), row.row());
-    lastRows.put(key, row);
+    // Rows without a value are equal, so the model cannot tell which of them a tag names.
+    if (VALUE_COLUMNS.stream().anyMatch(column -> row.row().get(column) != null)) {
+      history.recordTag(row.tag(), row.row());
+      lastRows.put(key, row);
+    }
   }
 
   private void readTag(ClientCore client, RowKey key) {
