@@ -52,7 +52,6 @@ and that left further files half used. The earlier figure of 5.4 to 6.5 was of u
 A complete window merged whenever its runs were 1.25 times the largest, with zstd. A load of old scans into a table with `--ttl-column` would therefore be merged again after nearly every flush: about 17 rewrites for 1,000 flushes, by calculation.
 Late runs now wait until the end of a period of 1/16 of a window. The test counts fewer than 2.
 
-## What remains
+## What followed
 
-**200 tables still cost twice as much as with RocksDB.** A run is of one table, so 12,800 segments must merge after 12 flushes to bound the heap and the manifest. The next step is a run that holds
-all small tables of a replica, with the table id in its key, and a list of dropped tables that merges apply.
+200 tables still cost twice as much as with RocksDB, because 12,800 segments had to merge after 12 flushes. [Packed runs](packed-runs.md) ended that.

@@ -1,0 +1,61 @@
+# Packed runs
+
+## Problem
+
+With 200 tables in 64 replicas, a written row cost the store 6.4 µs, against 2.9 with RocksDB, and the limit on tables had been halved. A run was of one table,
+so each flush wrote 12,800 runs of 23 rows. To bound the heap and the manifest, they were [merged after 12 flushes](merge-trigger.md#many-tables) instead of 48.
+
+A profile put the flush at 1.6 µs, as with RocksDB. The rest was those early merges, and the passes over 100,000 runs: the manifest, the planner, the metrics and the index loader.
+
+## Options
+
+| option | result |
+| --- | --- |
+| cheaper tiny runs: an incremental manifest, one read per run, no compression | Not built. By calculation 4.0 µs, because the merge after 12 flushes remains. |
+| descriptors off the heap, and merges after 48 flushes | Not built. A look-up would probe 48 filters of 23 keys, and each takes a cache slot of 4 KiB: 2.4 GB. |
+| a second kind of segment that holds all small tables for good | Not built. It bounds the heap by the data instead of the tables. But drops, windows, erasure, removals, salvage and copies are all by segment, and each would need a second path. |
+| one run per flush and replica, which each small table's segment lists | Chosen. A cursor hides the table id, so merges, removals and tombstones treat it as any permanent run. The format of copied runs is unchanged. |
+
+## Results
+
+`TablesBenchmark 200 write ROWS 1 250000` with a heap of 1 GB, on three cores of a busy machine, in µs of process CPU per row. Lists are of alternating runs.
+
+| | RocksDB (39e52b9) | a run per table | packed runs |
+| --- | --- | --- | --- |
+| 8 million rows; only the runs per table have merged | 2.96, 2.80, 2.40 | 6.35 | 3.32, 3.13, 2.90 |
+| MiB written | 1,152 | 3,182 | 1,130 |
+| 30 million rows; all have merged | 5.61 | 7.10 | 4.84 |
+| MiB written | 7,697 | 19,266 | 7,733 |
+
+The single runs of our own builds had a profiler attached, except 7.10. **A young store is still 0.4 µs slower.** About 0.15 of that is JIT compilation, and 0.2 the passes over 12,800 segments after each flush.
+
+One table without a time to live is never packed. In three alternating runs of `RowStoreBenchmark`, a row cost 1.90, 1.86 and 1.79 µs with RocksDB, and 1.72, 1.76 and 1.64 now.
+A look-up cost 98, 99 and 109 µs, and 27, 25 and 26 now.
+
+SMALLPAIR
+
+## The limit on tables
+
+The worst case for the heap is a table with runs in all nine windows. 256 tables in 64 replicas, each written in every one of 1,000 flushes over 1.25 times to live, one run each:
+
+| | runs per segment | bytes per segment: highest; after a look-up of each |
+| --- | --- | --- |
+| before | 21 | 5,981; 6,986 |
+| packed runs, merges at a growth of 3, and one array per page table | 15 | 4,805; 4,277 |
+
+The three changes were not measured separately; by calculation the array saves 64 bytes per run. The limit is back at one table per 16 KiB, so tables may take 5/16 of the heap, against 1/16 with RocksDB.
+
+REALSERVER
+
+## Wrong guesses
+
+- Segments were to unpack independently. A rarely written table would then keep the files of 48 of *its* flushes, with the other tables' bytes. Now all follow the first,
+  and only for the runs that it took: if they took newer ones too, it would have to follow them in turn.
+- Garbage in packed runs first waited until they were a minute old, so that one queue would not unpack all tables after each flush. `SpaceAmplificationTest` showed that expired rows then stayed.
+  The minute now counts from the last unpacking.
+- Unpacking read its 48 runs again for each window. With a time to live of five minutes, that was 0.85 read calls and 13 µs per row. It now holds the rows.
+
+## What remains
+
+- A run still takes 250 bytes of heap, of which 144 are its descriptor. Only a segment for all small tables would remove that.
+- A copy writes a table's packed rows to the sender's disk first, with a new run id. So it needs that space, and sends them again when it resumes.
