@@ -39,31 +39,31 @@ final class LegacyMigration {
   private final LegacyStore source;
   private final RunCatalog catalog;
   private final DamagedSegments damagedSegments;
-  private final int threadCount;
+
+  /** The server does nothing else meanwhile. */
+  private final int threadCount = Runtime.getRuntime().availableProcessors();
+
   private final List<SegmentEntry> segments;
 
   private LegacyMigration(
       LegacyStore source,
       List<SegmentEntry> segments,
       RunCatalog catalog,
-      DamagedSegments damagedSegments,
-      int threadCount) {
+      DamagedSegments damagedSegments) {
     this.source = source;
     this.segments = segments;
     this.catalog = catalog;
     this.damagedSegments = damagedSegments;
-    this.threadCount = threadCount;
   }
 
   /**
    * Returns once the durable manifest needs no file of the old format. After a read error, which
    * may be transient, it opens the old store again and continues with the remaining families.
    */
-  static void migrateStore(StoreDirectory directory, RunCatalog catalog, int threadCount)
-      throws IOException {
+  static void migrateStore(StoreDirectory directory, RunCatalog catalog) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        runAttempt(directory, catalog, threadCount);
+        runAttempt(directory, catalog);
         return;
       } catch (IOException failure) {
         if (attempt == MAX_ATTEMPT_COUNT || !isCausedByReadError(failure)) {
@@ -89,8 +89,7 @@ final class LegacyMigration {
     return new InterruptedIOException("interrupted while converting the row files");
   }
 
-  private static void runAttempt(StoreDirectory directory, RunCatalog catalog, int threadCount)
-      throws IOException {
+  private static void runAttempt(StoreDirectory directory, RunCatalog catalog) throws IOException {
     try (LegacyStore source = LegacyStore.recoverStore(directory)) {
       StoreMetadata metadata = source.readMetadata(directory.path());
       var damagedSegments = new DamagedSegments(directory.path());
@@ -101,8 +100,7 @@ final class LegacyMigration {
       flush.writeStates(metadata.states());
       catalog.commitCheckpoint(flush.getEdits(), metadata.segments(), RunCatalog.Publisher.NONE);
       flush.close();
-      new LegacyMigration(source, metadata.segments(), catalog, damagedSegments, threadCount)
-          .migrateFamilies();
+      new LegacyMigration(source, metadata.segments(), catalog, damagedSegments).migrateFamilies();
       catalog.finishMigration();
     } catch (RocksDBException failure) {
       throw LegacyStore.isDamage(failure) && !LegacyStore.isReadError(failure)

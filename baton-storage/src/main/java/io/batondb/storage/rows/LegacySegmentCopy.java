@@ -30,7 +30,11 @@ final class LegacySegmentCopy implements AutoCloseable {
     this.segmentId = segmentId;
     this.damagedSegments = damagedSegments;
     upperBound = new Slice(LegacyStore.createRowKey(segmentId + 1, KeyInterval.ALL.lower()));
-    options = new ReadOptions().setTotalOrderSeek(true).setIterateUpperBound(upperBound);
+    options =
+        new ReadOptions()
+            .setTotalOrderSeek(true)
+            .setIterateUpperBound(upperBound)
+            .setFillCache(false);
   }
 
   /** Adds the rows to the run that {@code writer} has started. */

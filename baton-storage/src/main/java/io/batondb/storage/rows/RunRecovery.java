@@ -39,7 +39,7 @@ record RunRecovery(
     if (!manifest.migrating()) {
       catalog.writeManifest();
     } else if (names.contains(LegacyStore.CURRENT_FILE)) {
-      LegacyMigration.migrateStore(directory, catalog, settings.compactionThreadCount());
+      LegacyMigration.migrateStore(directory, catalog);
     } else {
       throw new CorruptRowStoreException(
           directory.path(), "file=" + LegacyStore.CURRENT_FILE + " is missing", null);

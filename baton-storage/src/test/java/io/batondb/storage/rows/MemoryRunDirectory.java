@@ -23,6 +23,7 @@ final class MemoryRunDirectory implements RunDirectory {
   private long capacityBytes = Long.MAX_VALUE;
   private long operationsUntilPowerLoss = Long.MAX_VALUE;
   private long readCount;
+  private long uncachedReadCount;
   private long prefetchCount;
   private volatile Runnable writeListener = () -> {};
 
@@ -54,6 +55,11 @@ final class MemoryRunDirectory implements RunDirectory {
 
   synchronized long getReadCount() {
     return readCount;
+  }
+
+  /** Returns the part of {@link #getReadCount} that has bypassed the page cache. */
+  synchronized long getUncachedReadCount() {
+    return uncachedReadCount;
   }
 
   synchronized long getPrefetchCount() {
@@ -194,6 +200,14 @@ final class MemoryRunDirectory implements RunDirectory {
         readCount++;
         int start = (int) Math.min(offset, content.length);
         target.put(content.data, start, Math.min(target.remaining(), content.length - start));
+      }
+    }
+
+    @Override
+    public void readUncached(ByteBuffer target, long offset) throws IOException {
+      synchronized (MemoryRunDirectory.this) {
+        read(target, offset);
+        uncachedReadCount++;
       }
     }
 

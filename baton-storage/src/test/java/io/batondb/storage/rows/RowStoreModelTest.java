@@ -41,7 +41,7 @@ final class RowStoreModelTest {
   private final Map<Integer, byte[]> checkpointedStates = new HashMap<>();
   private SplittableRandom random;
   private StoreDriver driver;
-  private long bufferBytes;
+  private RowStoreSettings settings;
   private long nextPosition;
   private boolean checkpointInProgress;
 
@@ -53,8 +53,11 @@ final class RowStoreModelTest {
   @MethodSource("generateSeeds")
   void randomOperationsMatchTheModel(long seed) throws IOException {
     random = new SplittableRandom(seed);
-    bufferBytes = seed % 2 == 0 ? 32 << 10 : 4 << 20;
-    driver = new StoreDriver(directory, bufferBytes);
+    // With the small cache, compactions read the real files without the page cache.
+    settings =
+        new RowStoreSettings(
+            seed % 2 == 0 ? 32 << 10 : 4 << 20, seed % 4 < 2 ? 8 << 20 : 16 << 10, 2, 2);
+    driver = new StoreDriver(directory, settings);
     try {
       for (int step = 0; step < STEP_COUNT; step++) {
         runRandomStep(KEYSPACES[random.nextInt(KEYSPACES.length)], random.nextInt(TABLE_COUNT));
@@ -202,7 +205,7 @@ final class RowStoreModelTest {
     driver.runUntil(() -> !checkpointInProgress);
     driver.close();
     snapshots.clear();
-    driver = new StoreDriver(directory, bufferBytes);
+    driver = new StoreDriver(directory, settings);
     assertThat(driver.getStore().getRecoveredStateKeys()).isEqualTo(checkpointedStates.keySet());
     checkpointedStates.forEach((stateKey, state) ->
         assertThat(driver.getStore().getRecoveredState(stateKey)).isEqualTo(state));

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** When the store rewrites runs, and when it must not. */
@@ -135,6 +136,24 @@ final class RunCompactionTest {
     driver.checkpointStates(Map.of());
 
     driver.runUntil(() -> disk.getUsedBytes() < 1_000_000);
+  }
+
+  /** The cache for index pages has 1 MiB. */
+  @ParameterizedTest(name = "rowCount={0}")
+  @CsvSource({"200, false", "2000, true"})
+  void onlyTheCompactionsOfALargeStoreBypassThePageCache(int rowCount, boolean expectedUncached)
+      throws IOException {
+    openStore(SETTINGS);
+    for (int version = 1; version <= 2; version++) {
+      writeRows(0, version, createRows(1, rowCount, 1000));
+      driver.checkpointStates(Map.of());
+    }
+
+    driver.runUntil(() -> disk.getUsedBytes() < 1200L * rowCount);
+
+    assertThat(disk.getUncachedReadCount() > 0).isEqualTo(expectedUncached);
+    assertThat(driver.readPage(0, TestRows.createLookup(1, 5, false)).rows().rowCount())
+        .isEqualTo(5);
   }
 
   @Test
