@@ -98,10 +98,14 @@ public final class Failovers {
     var commands = new Commands(deployment, Site.EAST);
     // Without --epoch, the command fails for earlier reports that a run has left on purpose.
     JsonNode report = commands.run("loss-report").requireStatus(ExitStatus.OK).parseJson();
-    return commands
-        .run("loss-report --wait 3m --replay --epoch " + report.get("epoch").asLong())
-        .requireStatus(ExitStatus.OK)
-        .parseJson();
+    CommandResult result =
+        commands.run("loss-report --wait 3m --replay --epoch " + report.get("epoch").asLong());
+    // A lost conditional write that a later write may contradict is left to the application.
+    boolean hasOnlyConflicts =
+        !result.out().isBlank()
+            && result.parseJson().path("conflictRowCount").asLong(0) > 0
+            && result.parseJson().get("undecidedRowCount").asLong() == 0;
+    return result.requireStatus(hasOnlyConflicts ? ExitStatus.FAILED : ExitStatus.OK).parseJson();
   }
 
   /**

@@ -77,6 +77,7 @@ public final class RandomFaultRun {
       workloads.startAllPaths();
       workloads.startClient(Site.EAST);
       workloads.startClient(Site.WEST);
+      workloads.startUpdates();
       if (heavyRowsPerSecond > 0) {
         workloads.startHeavyLoad(heavyRowsPerSecond);
       }
@@ -94,6 +95,7 @@ public final class RandomFaultRun {
       } else {
         new Audit(deployment).verify();
       }
+      workloads.verifyUpdates();
       deployment.logEvent("roundCount=%d passed in duration=%s".formatted(roundCount, elapsed));
     }
     return roundCount;

@@ -6,7 +6,9 @@ import io.batondb.verification.process.RecordedTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** The running workloads of one deployment. An error in any of them fails the next wait. */
 public final class WorkloadSet {
@@ -20,6 +22,7 @@ public final class WorkloadSet {
   private final SplittableRandom random;
   private final List<BlockingWorkload> workloads = new ArrayList<>();
   private final List<BlockingWorkload> clients = new ArrayList<>();
+  private @Nullable UpdateRace updateRace;
   private int createdCount;
 
   public WorkloadSet(ProcessDeployment deployment, long seed) {
@@ -83,6 +86,21 @@ public final class WorkloadSet {
     if (site != Site.THIRD) {
       clients.add(workloads.getLast());
     }
+  }
+
+  /** Starts a client in each site of the pair, whose conditional and partial writes race. */
+  public void startUpdates() throws InterruptedException {
+    if (updateRace == null) {
+      updateRace = new UpdateRace(deployment);
+    }
+    for (Site site : List.of(Site.EAST, Site.WEST)) {
+      start(updateRace.createWorkload(createName("updater"), random.split(), site));
+    }
+  }
+
+  /** Checks the history of {@link #startUpdates}, after {@link #stop}. */
+  public void verifyUpdates() throws IOException {
+    Objects.requireNonNull(updateRace).verifyHistory();
   }
 
   private String createName(String kind) {
