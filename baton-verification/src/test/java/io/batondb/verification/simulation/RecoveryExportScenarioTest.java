@@ -18,6 +18,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -253,6 +254,37 @@ class RecoveryExportScenarioTest {
 
     assertThat(simulation.getPair().getLossReports()).isNotEmpty();
     simulation.finishAndVerify();
+  }
+
+  /** The store of an earlier release keeps rows beyond its checkpoint. */
+  @Test
+  @ExpectedFailure("the replicas agreed")
+  void rowOfAnEarlierReleaseWhoseBatchIsDamagedReachesEveryReplica() {
+    var simulation = new Simulation(1);
+    SimulatedServer survivor = simulation.getPair().getServers(EAST).getLast();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofMillis(200));
+    var _ = survivor.getDisk().trackLastBatch();
+    List<SimulatedServer> standby = simulation.getPair().getServers(Deployment.WEST);
+    standby.forEach(SimulatedServer::kill);
+    var key = new RowKey("last", 0);
+    int partition = key.getPartition(simulation.getPair().getPartitionCount());
+    int rowCount = survivor.findRows(partition).size();
+    simulation.getWorkloads().addClient(EAST, Scenario.LONG_TIMEOUT).put(key);
+    simulation.runUntil(
+        "the survivor had applied the row", () -> survivor.findRows(partition).size() > rowCount);
+    survivor.flushRowsWithoutCheckpoint();
+    survivor.cutPower();
+    survivor.getDisk().damageLastBatch();
+    RecoveryScenarioTest.eraseDisks(simulation, EAST, 2);
+    survivor.start();
+    standby.forEach(SimulatedServer::start);
+
+    recoverAndWrite(simulation, lag);
+
+    simulation.runUntil(
+        "the replicas agreed", () -> Convergence.hasAgreeingReplicas(simulation.getPair()));
   }
 
   @SeededTest

@@ -182,6 +182,11 @@ public final class SimulatedServer {
     kill();
   }
 
+  /** See {@link SimulatedRowStore#flushWithoutCheckpoint}. */
+  public void flushRowsWithoutCheckpoint() {
+    Objects.requireNonNull(incarnation).rowStore().flushWithoutCheckpoint();
+  }
+
   /** Asks the process, if there is one, to hand over its work and exit. */
   public void stopGracefully() {
     Incarnation stopping = incarnation;

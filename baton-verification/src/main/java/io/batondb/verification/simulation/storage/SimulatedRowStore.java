@@ -327,6 +327,13 @@ public final class SimulatedRowStore implements RowStore {
     uncheckpointedRows.clear();
   }
 
+  /** Makes every applied row durable, as a flush of an earlier release's store does. */
+  public void flushWithoutCheckpoint() {
+    uncheckpointedRows.stream()
+        .takeWhile(uncheckpointed -> !uncheckpointed.drop())
+        .forEach(this::persistRow);
+  }
+
   private final class KeyspaceSnapshot implements Snapshot {
     private final int keyspace;
     private final PartitionRows rows;

@@ -124,8 +124,20 @@ public final class LoadOrderWorkload implements SideWorkload {
   }
 
   private boolean isReportedLost(Mutation mutation) {
+    return getReceipts(mutation).stream().anyMatch(pair::mayBeLost);
+  }
+
+  private Set<Receipt> getReceipts(Mutation mutation) {
     var entry = new RowKey.Entry(client.toRowKey(mutation.key()).getName(), mutation.value());
-    return receiptsByMutation.getOrDefault(entry, Set.of()).stream().anyMatch(pair::mayBeLost);
+    return receiptsByMutation.getOrDefault(entry, Set.of());
+  }
+
+  /** Returns whether {@code mutation} has two versions, in a partition with a revived entry. */
+  private boolean hasRevivedAttempt(Mutation mutation) {
+    Set<Receipt> receipts = getReceipts(mutation);
+    return receipts.stream().map(Receipt::version).distinct().count() > 1
+        && receipts.stream()
+            .allMatch(receipt -> pair.getLogs().hasRevivedEntry(receipt.partition()));
   }
 
   /** A failed client write or opening may take effect at any later time, so it ends the run. */
@@ -286,10 +298,7 @@ public final class LoadOrderWorkload implements SideWorkload {
               && stored.filter(entry -> entry.step == lost.step).isPresent();
       // A recovery may have revived an earlier attempt of the same write, with a lower version.
       boolean mayBeEarlierAttempt =
-          expectedState == MarkedRow.State.RECOVERED
-              && pair.getLogs()
-                  .hasRevivedEntry(
-                      client.toRowKey(lost.mutation.key()).getPartition(pair.getPartitionCount()));
+          expectedState == MarkedRow.State.RECOVERED && hasRevivedAttempt(lost.mutation);
       if (state != expectedState
           && !(undecidable && state == MarkedRow.State.UNDECIDED)
           && !(mayBeEarlierAttempt && state == MarkedRow.State.MISSING)) {
