@@ -27,7 +27,7 @@ allocated when flushes first fall behind, as on that overloaded machine, and the
 budget, so it stays. A store with buffers of 28 MiB had a live heap of 32 MiB while its flushes kept up, 84 MiB after one backlog, and 84 MiB
 after two more. The original run left no heap dump to confirm it.
 
-**Still open:** Native TLS buffers are in no budget of their own. Only the limits on connections bound them.
+**Native TLS buffers** are in no budget of their own. The limits on connections bound them, and since [the handshake queue](restart-storm.md) a limit on unfinished handshakes, which need no certificate.
 
 **Wrong guess:** zstd contexts and direct buffers. The latter stayed at 7 MiB.
 

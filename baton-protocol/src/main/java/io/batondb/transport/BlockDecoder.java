@@ -5,6 +5,7 @@ import io.batondb.protocol.ErrorCode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.compression.Lz4FrameDecoder;
 import java.util.List;
 
@@ -24,7 +25,7 @@ final class BlockDecoder extends Lz4FrameDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
       throws Exception {
-    if (!context.channel().config().isAutoRead() || !input.isReadable(HEADER_BYTES)) {
+    if (isPaused(context) || !input.isReadable(HEADER_BYTES)) {
       return;
     }
     if (input.getLong(input.readerIndex()) != MAGIC) {
@@ -47,6 +48,14 @@ final class BlockDecoder extends Lz4FrameDecoder {
     if (input.isReadable(HEADER_BYTES + (int) compressedLength)) {
       super.decode(context, input, output);
     }
+  }
+
+  /** A socket whose stream ended while it moved between loops never reads again. */
+  private static boolean isPaused(ChannelHandlerContext context) {
+    return !context.channel().config().isAutoRead()
+        && !(context.channel() instanceof SocketChannel socket
+            && socket.isOpen()
+            && socket.isInputShutdown());
   }
 
   @Override

@@ -114,10 +114,14 @@ final class Dialer {
       Loop loop, NettyConnection connection, Supplier<Caller> authenticateServer)
       implements PrefaceHandler.Host {
     @Override
-    public Loop admitLane(Lane lane) {
+    public void admitLane(Lane lane) {
       if (!connection.getLane().isClient()) {
         connection.setCaller(authenticateServer.get());
       }
+    }
+
+    @Override
+    public Loop selectLoop(Lane lane) {
       return loop;
     }
 

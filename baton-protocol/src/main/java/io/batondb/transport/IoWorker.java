@@ -39,7 +39,6 @@ final class IoWorker {
   private final List<FrameChannel> pausedChannels = new ArrayList<>();
   private final Set<FrameChannel> keepaliveChannels = new LinkedHashSet<>();
   private boolean keepaliveTimerStarted;
-  private final HandshakeQueue handshakes;
   private ArrayDeque<Inbox.Event> events = new ArrayDeque<>();
   private long eventBytes;
   private long inputBytes;
@@ -50,11 +49,6 @@ final class IoWorker {
     this.loop = loop;
     this.owner = owner;
     this.inbox = inbox;
-    handshakes = new HandshakeQueue(loop, TlsHandlers::isPoolBacklogged);
-  }
-
-  HandshakeQueue getHandshakes() {
-    return handshakes;
   }
 
   Loop getLoop() {

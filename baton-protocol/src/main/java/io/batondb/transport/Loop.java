@@ -1,6 +1,5 @@
 package io.batondb.transport;
 
-import io.batondb.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerContext;
@@ -14,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** An event loop on a daemon thread, whose tasks cannot keep it from its sockets and timers. */
@@ -64,12 +64,13 @@ final class Loop extends SingleThreadIoEventLoop {
     this.pacer = pacer;
   }
 
-  /** Returns the I/O loops of {@code owner}. */
-  static EventLoopGroup createGroup(String threadName, int threadCount, Scheduler owner) {
+  /** See {@link LoopPacer#LoopPacer} for {@code getOwnerIntervalNanos}. */
+  static EventLoopGroup createGroup(
+      String threadName, int threadCount, LongSupplier getOwnerIntervalNanos) {
     return new MultithreadEventLoopGroup(threadCount, (Executor) null) {
       @Override
       protected EventLoop newChild(Executor unused, Object... arguments) {
-        return new Loop(threadName, new LoopPacer(owner::getBatchIntervalNanos, System.nanoTime()));
+        return new Loop(threadName, new LoopPacer(getOwnerIntervalNanos, System.nanoTime()));
       }
     };
   }

@@ -2,9 +2,6 @@ package io.batondb.transport;
 
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Caller;
-import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Permission;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
@@ -12,13 +9,11 @@ import io.batondb.protocol.runtime.LoopStallClock;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.wire.MessageCodec;
-import io.batondb.transport.security.RefusalLog;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,13 +22,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +44,6 @@ public final class NettyRuntime implements AutoCloseable {
   public static final long MAX_CLIENT_CONNECTION_COUNT =
       Runtime.getRuntime().maxMemory() / (32 << 10);
 
-  private final AtomicInteger clientConnectionCount = new AtomicInteger();
   private final FrameCodec frames;
   private final TransportSecurity security;
   private final LoopScheduler scheduler;
@@ -63,9 +55,10 @@ public final class NettyRuntime implements AutoCloseable {
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
   private final Dialer dialer;
   private @Nullable LoopStallClock stallClock;
-  private @Nullable GatewayAcceptor gatewayAcceptor;
+  private Acceptor.@Nullable Target gatewayTarget;
 
-  private record GatewayAcceptor(IoWorker worker, ConnectionListener listener) {}
+  /** Created by the first listener of the binary protocol. */
+  private volatile @Nullable Acceptor acceptor;
 
   /** {@code heapBytes} sizes the budgets of frames and responses. */
   NettyRuntime(
@@ -85,7 +78,8 @@ public final class NettyRuntime implements AutoCloseable {
       ioWorkers.add(ownerWorker);
       copyWorker = ownerWorker;
     } else {
-      ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount, scheduler);
+      ioGroup =
+          Loop.createGroup(threadName + "-io", ioThreadCount, scheduler::getBatchIntervalNanos);
       ioGroup.forEach(loop -> ioWorkers.add(new IoWorker((Loop) loop, scheduler, inbox)));
       copyWorker = new IoWorker(new Loop("copy-io"), scheduler, inbox);
     }
@@ -186,7 +180,7 @@ public final class NettyRuntime implements AutoCloseable {
    * @throws UncheckedIOException if {@code address} cannot be bound
    */
   public void listen(String address, ConnectionListener listener) {
-    bind(address, Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
+    listen(address, Address.parse("address", address).resolve(), listener);
   }
 
   /**
@@ -194,17 +188,28 @@ public final class NettyRuntime implements AutoCloseable {
    * {@code gatewayRuntime}. Must precede {@link #listen}. Without it, the lane equals CLIENT.
    */
   public void setGateway(NettyRuntime gatewayRuntime, ConnectionListener listener) {
-    gatewayAcceptor = new GatewayAcceptor(gatewayRuntime.ownerWorker, listener);
+    gatewayTarget = new Acceptor.Target(gatewayRuntime.ownerWorker, listener);
   }
 
   /** Like {@link #listen}, on a free loopback port. Returns its address. */
   public String listenOnLoopback(ConnectionListener listener) {
-    Channel channel =
-        bind(
-            "127.0.0.1:0",
-            new InetSocketAddress(NetUtil.LOCALHOST4, 0),
-            Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
+    Channel channel = listen("127.0.0.1:0", new InetSocketAddress(NetUtil.LOCALHOST4, 0), listener);
     return NetUtil.toSocketAddressString((InetSocketAddress) channel.localAddress());
+  }
+
+  private synchronized Channel listen(
+      String address, InetSocketAddress resolved, ConnectionListener listener) {
+    Acceptor current = acceptor == null ? new Acceptor("baton-accept", security, frames) : acceptor;
+    acceptor = current;
+    Acceptor.Target gateway = gatewayTarget;
+    return bind(
+        address,
+        resolved,
+        current.getGroup(),
+        current.createInitializer(lane ->
+            lane == Lane.GATEWAY && gateway != null
+                ? gateway
+                : new Acceptor.Target(selectWorker(lane), listener)));
   }
 
   /**
@@ -215,13 +220,17 @@ public final class NettyRuntime implements AutoCloseable {
    * @throws UncheckedIOException if {@code address} cannot be bound
    */
   public Channel bind(String address, ChannelHandler initializer) {
-    return bind(address, Address.parse("address", address).resolve(), initializer);
+    return bind(address, Address.parse("address", address).resolve(), ioGroup, initializer);
   }
 
-  private Channel bind(String address, InetSocketAddress resolved, ChannelHandler initializer) {
+  private static Channel bind(
+      String address,
+      InetSocketAddress resolved,
+      EventLoopGroup group,
+      ChannelHandler initializer) {
     ChannelFuture binding =
         Sockets.createServerBootstrap()
-            .group(ioWorkers.get(0).getLoop(), ioGroup)
+            .group(group)
             .childHandler(initializer)
             .bind(resolved)
             .awaitUninterruptibly();
@@ -234,91 +243,13 @@ public final class NettyRuntime implements AutoCloseable {
     return binding.channel();
   }
 
-  private void initializeAccepted(SocketChannel socket, ConnectionListener listener) {
-    IoWorker current =
-        ioWorkers.stream()
-            .filter(worker -> worker.getLoop().inEventLoop())
-            .findFirst()
-            .orElseThrow();
-    GatewayAcceptor gateway =
-        Objects.requireNonNullElseGet(
-            gatewayAcceptor, () -> new GatewayAcceptor(current, listener));
-    Function<Lane, IoWorker> selectWorker =
-        lane -> lane == Lane.GATEWAY ? gateway.worker() : selectWorker(lane, current);
-    String address = String.valueOf(socket.remoteAddress());
-    socket
-        .config()
-        .setRecvByteBufAllocator(new LimitedReadAllocator(() -> FrameBudget.MAX_UNRESERVED_BYTES));
-    if (security.getTlsDirectory() != null) {
-      socket.pipeline().addLast(current.getHandshakes().createHandler());
-    }
-    security.secureAccepted(socket, true);
-    socket
-        .pipeline()
-        .addLast(
-            new PrefaceHandler(
-                new PrefaceHandler.Host() {
-                  private Caller caller = Caller.ANONYMOUS;
-
-                  @Override
-                  public Loop admitLane(Lane lane) {
-                    caller = security.authenticate(socket);
-                    // The other lanes have larger frames, a decompressor, and direct access to the
-                    // owner thread.
-                    Permission required = lane.isClient() ? Permission.MONITOR : Permission.SERVER;
-                    if (!caller.hasPermission(required)) {
-                      throw caller.createRefusal(required, "lane=" + lane);
-                    }
-                    if (lane.isClient()) {
-                      admitClient(socket);
-                    }
-                    return selectWorker.apply(lane).getLoop();
-                  }
-
-                  @Override
-                  public FrameChannel openChannel(Lane lane) {
-                    FrameChannel channel =
-                        new NettyConnection(
-                                address,
-                                lane,
-                                caller,
-                                selectWorker.apply(lane),
-                                frames,
-                                lane == Lane.GATEWAY ? gateway.listener() : listener)
-                            .getChannel();
-                    channel.startWriting(socket);
-                    return channel;
-                  }
-
-                  @Override
-                  public void onTlsFailure(BatonException failure) {
-                    RefusalLog.logRefusal(
-                        "closing the connection from address=%s: %s"
-                            .formatted(address, failure.getMessage()));
-                  }
-                }));
-  }
-
-  private IoWorker selectWorker(Lane lane, IoWorker ioWorker) {
+  private IoWorker selectWorker(Lane lane) {
     if (lane == Lane.COPY) {
       return copyWorker;
     }
-    return FrameChannel.isOwnerLane(lane) ? ownerWorker : ioWorker;
-  }
-
-  private void admitClient(SocketChannel socket) {
-    String refusal = DescriptorBudget.PROCESS.findClientRefusal();
-    if (refusal != null) {
-      throw new BatonException(ErrorCode.OVERLOADED, refusal);
-    }
-    int count = clientConnectionCount.incrementAndGet();
-    socket.closeFuture().addListener(future -> clientConnectionCount.decrementAndGet());
-    if (count > MAX_CLIENT_CONNECTION_COUNT) {
-      throw new BatonException(
-          ErrorCode.OVERLOADED,
-          "the server has reached its limit of %d client connections; share one client in each process, or give the server a larger heap"
-              .formatted(MAX_CLIENT_CONNECTION_COUNT));
-    }
+    return FrameChannel.isOwnerLane(lane)
+        ? ownerWorker
+        : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
   }
 
   public long getInboxBytes() {
@@ -330,14 +261,12 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   public int getClientConnectionCount() {
-    return clientConnectionCount.get();
+    Acceptor current = acceptor;
+    return current == null ? 0 : current.getClientConnectionCount();
   }
 
   private Connection connect(String address, Lane lane, ConnectionListener listener) {
-    IoWorker worker =
-        FrameChannel.isOwnerLane(lane) || lane == Lane.COPY
-            ? selectWorker(lane, ownerWorker)
-            : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
+    IoWorker worker = selectWorker(lane);
     var connection = new NettyConnection(address, lane, null, worker, frames, listener);
     worker.getLoop().runInLoop(() -> dialer.dial(address, worker.getLoop(), connection));
     return connection;
@@ -347,9 +276,12 @@ public final class NettyRuntime implements AutoCloseable {
   @Override
   public void close() {
     dialer.close();
+    Acceptor current = acceptor;
     List<Loop> loops =
-        Stream.concat(Stream.of(ownerWorker, copyWorker), ioWorkers.stream())
-            .map(IoWorker::getLoop)
+        Stream.concat(
+                Stream.concat(Stream.of(ownerWorker, copyWorker), ioWorkers.stream())
+                    .map(IoWorker::getLoop),
+                current == null ? Stream.empty() : current.getLoops().stream())
             .distinct()
             .toList();
     boolean blocking = loops.stream().noneMatch(Loop::inEventLoop);

@@ -21,11 +21,11 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
 
   /** The side of the connection: the one that has accepted, or the one that has dialed. */
   interface Host {
-    /**
-     * Returns the loop that serves {@code lane}, or throws a {@link BatonException} if the peer may
-     * not use it.
-     */
-    Loop admitLane(Lane lane);
+    /** Throws a {@link BatonException} if the peer may not use {@code lane}. */
+    void admitLane(Lane lane);
+
+    /** Returns the loop that is to serve the socket. Called once. */
+    Loop selectLoop(Lane lane);
 
     /** Called on that loop. Returns a channel that has started writing. */
     FrameChannel openChannel(Lane lane);
@@ -65,20 +65,25 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
     if (received.readerIndex() > 0 || !Preface.isDecodable(received)) {
       return;
     }
-    var socket = (SocketChannel) context.channel();
     Preface preface;
-    Loop loop;
+    BatonException refusal = null;
     try {
       preface = Preface.decode(received);
-      loop = host.admitLane(preface.lane());
+      host.admitLane(preface.lane());
     } catch (BatonException e) {
       // The refusal is sent on the CLIENT lane, which every peer can decode.
-      startFrames(context, new Preface(Lane.CLIENT, Release.CURRENT), e);
-      return;
+      preface = new Preface(Lane.CLIENT, Release.CURRENT);
+      refusal = e;
     }
+    moveSocket(context, preface, refusal);
+  }
 
+  private void moveSocket(
+      ChannelHandlerContext context, Preface preface, @Nullable BatonException refusal) {
+    var socket = (SocketChannel) context.channel();
+    Loop loop = host.selectLoop(preface.lane());
     if (loop.inEventLoop()) {
-      startFrames(context, preface, null);
+      startFrames(context, preface, refusal);
       return;
     }
     // The end of the stream must not close the socket before its frames have been delivered.
@@ -89,7 +94,7 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
             loop.register(socket)
                 .addListener(registration -> {
                   if (registration.isSuccess()) {
-                    startFrames(context, preface, null);
+                    startFrames(context, preface, refusal);
                   }
                 }));
   }
@@ -105,7 +110,7 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
       channel.handleError(refusal);
     }
     // Not from the head of the pipeline, because TLS has decrypted these bytes already.
-    context.fireChannelRead(received);
+    context.fireChannelRead(received).fireChannelReadComplete();
     socket.config().setAllowHalfClosure(false);
     if (socket.isInputShutdown()) {
       channel.closeSocket();

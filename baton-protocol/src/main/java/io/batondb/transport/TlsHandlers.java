@@ -24,11 +24,13 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -45,18 +47,20 @@ final class TlsHandlers {
       AttributeKey.valueOf(TlsHandlers.class, "caller");
   private static final int CORES_PER_HANDSHAKE_THREAD = 2;
   private static final int MAX_QUEUED_HANDSHAKE_COUNT = 16_384;
-  private static final int MAX_QUEUED_TASKS_PER_THREAD = 16;
   private static final long THREAD_IDLE_SECONDS = 30;
 
-  /** Verifies certificates, which takes about a millisecond each, so that no event loop does. */
-  private static final ThreadPoolExecutor HANDSHAKE_POOL = createHandshakePool();
+  /**
+   * Verifies certificates, which takes about a millisecond each, so that no loop with requests
+   * does.
+   */
+  private static final Executor HANDSHAKE_POOL = createHandshakePool();
 
   private static final ApplicationProtocolConfig SERVER_PROTOCOL_OFFER =
       new ApplicationProtocolConfig(
           ApplicationProtocolConfig.Protocol.ALPN,
           ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
           ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-          HandshakeQueue.SERVER_PROTOCOL);
+          ClientHello.SERVER_PROTOCOL);
 
   /** Compressing a small certificate for each client took 5 to 8% of a handshake. */
   private static final OpenSslCertificateCompressionConfig NO_COMPRESSION =
@@ -77,7 +81,7 @@ final class TlsHandlers {
     directory.addListener(() -> contexts = createContexts(directory));
   }
 
-  private static ThreadPoolExecutor createHandshakePool() {
+  private static Executor createHandshakePool() {
     int threadCount =
         Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_HANDSHAKE_THREAD);
     var pool =
@@ -90,12 +94,6 @@ final class TlsHandlers {
             new DefaultThreadFactory("baton-tls-handshake", true));
     pool.allowCoreThreadTimeOut(true);
     return pool;
-  }
-
-  /** Returns whether the pool has enough work to stay busy for an iteration of the I/O loops. */
-  static boolean isPoolBacklogged() {
-    return HANDSHAKE_POOL.getQueue().size()
-        >= MAX_QUEUED_TASKS_PER_THREAD * HANDSHAKE_POOL.getMaximumPoolSize();
   }
 
   private Contexts createContexts(TlsDirectory directory) {
@@ -145,9 +143,10 @@ final class TlsHandlers {
 
   /**
    * Lets plaintext through, so that {@link #authenticate} can refuse it with a message that the
-   * peer can read.
+   * peer can read. If {@code inline}, the socket's loop computes the handshake itself.
    */
-  void addServerHandler(Channel socket, boolean certificateRequired) {
+  void addServerHandler(Channel socket, boolean certificateRequired, boolean inline) {
+    Executor taskExecutor = inline ? ImmediateExecutor.INSTANCE : HANDSHAKE_POOL;
     Contexts current = contexts;
     socket
         .pipeline()
@@ -161,8 +160,8 @@ final class TlsHandlers {
                   ChannelHandlerContext context, SslContext sslContext) {
                 // Only HTTP allows anonymous callers, and only it answers after a half-close.
                 return certificateRequired
-                    ? sslContext.newHandler(context.alloc(), HANDSHAKE_POOL)
-                    : new PausableSslHandler(context, sslContext, HANDSHAKE_POOL);
+                    ? sslContext.newHandler(context.alloc(), taskExecutor)
+                    : new PausableSslHandler(context, sslContext, taskExecutor);
               }
             });
   }

@@ -131,7 +131,14 @@ public final class TransportSecurity {
    */
   public void secureAccepted(Channel socket, boolean certificateRequired) {
     if (handlers != null) {
-      handlers.addServerHandler(socket, certificateRequired);
+      handlers.addServerHandler(socket, certificateRequired, /* inline= */ false);
+    }
+  }
+
+  /** Like {@link #secureAccepted} with a certificate, on a loop that serves only handshakes. */
+  void secureOnAcceptorLoop(Channel socket) {
+    if (handlers != null) {
+      handlers.addServerHandler(socket, /* certificateRequired= */ true, /* inline= */ true);
     }
   }
 
