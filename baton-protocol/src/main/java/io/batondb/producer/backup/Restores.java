@@ -9,6 +9,7 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.AdminAction;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.BackupRequest;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
@@ -156,6 +158,7 @@ public final class Restores {
           "loadId=%s is open; end it first with 'baton loads cancel'", loadId);
     }
     List<LoadRecord> loads = listRevertedLoads(table, load);
+    loads.forEach(this::requireNoLostRows);
     Plan plan =
         createPlan(
             null,
@@ -186,12 +189,11 @@ public final class Restores {
    */
   private List<LoadRecord> listRevertedLoads(Table table, LoadRecord load) {
     var loads = new ArrayList<>(List.of(load));
-    List<AdminAction> actions =
-        session
-            .callServer(
-                new AdminRequest.GetActions(Limits.RETAINED_ACTION_COUNT),
-                AdminRequest.ActionsResponse.class)
-            .actions();
+    AdminRequest.ActionsResponse history =
+        session.callServer(
+            new AdminRequest.GetActions(Limits.RETAINED_ACTION_COUNT),
+            AdminRequest.ActionsResponse.class);
+    List<AdminAction> actions = history.actions();
     for (int index = actions.size() - 1;
         index >= 0 && actions.get(index).timeMillis() >= getStartMillis(loads) - MAX_SKEW_MILLIS;
         index--) {
@@ -202,7 +204,37 @@ public final class Restores {
         loads.add(fetchLoad(table, detail.group(2)));
       }
     }
+    if (history.truncated()
+        && actions.get(0).timeMillis() >= getStartMillis(loads) - MAX_SKEW_MILLIS) {
+      throw BatonException.conflict(
+          "the history begins at time=%s, after loadId=%s, so it may lack a revert that this one would undo; restore an earlier time with --at and --as",
+          Instant.ofEpochMilli(actions.get(0).timeMillis()), load.loadId());
+    }
     return loads;
+  }
+
+  /** A replay writes lost rows as those of a link, so a revert could not tell them from others. */
+  private void requireNoLostRows(LoadRecord load) {
+    for (long epoch : session.getView().roles().lossEpochs()) {
+      if (epoch <= load.openedEpoch()) {
+        continue;
+      }
+      LossReport report =
+          session.callServer(new AdminRequest.GetLossReport(epoch, true), LossReport.class);
+      boolean hasLoadedRows =
+          report.counts().stream()
+              .anyMatch(count ->
+                  count.tableId() == load.tableId()
+                      && Set.of("load", "unknown").contains(count.path()));
+      if (hasLoadedRows
+          && report.partitions().stream()
+              .anyMatch(
+                  range -> range.cutTimeMillis() <= load.endedAtMillis() + CANCELLATION_MILLIS)) {
+        throw BatonException.conflict(
+            "the loss report of epoch=%d may have rows of loadId=%s, which a revert would keep if they have been replayed; restore an earlier time with --at and --as",
+            epoch, load.loadId());
+      }
+    }
   }
 
   private List<Table> readTables(Plan plan) {

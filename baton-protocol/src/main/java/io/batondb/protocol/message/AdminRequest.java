@@ -150,8 +150,8 @@ public sealed interface AdminRequest extends Message {
    */
   record GetActions(int limit) implements Query {}
 
-  /** The latest administrative actions, oldest first. */
-  record ActionsResponse(List<AdminAction> actions) implements Message {}
+  /** The latest administrative actions, oldest first, and whether there were earlier ones. */
+  record ActionsResponse(List<AdminAction> actions, boolean truncated) implements Message {}
 
   /**
    * Returns a {@link StatusResponse}. Takes up to a second if a server is silent. Needs no role

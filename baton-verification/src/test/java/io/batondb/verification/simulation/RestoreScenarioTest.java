@@ -13,6 +13,7 @@ import io.batondb.protocol.BackupLocation;
 import io.batondb.protocol.BackupSettings;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.AdminAction;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.TimeRange;
@@ -230,6 +231,59 @@ final class RestoreScenarioTest extends BackupFixture {
         new AdminRequest.CreateTable("timed", timed.withVersionColumn("at")), Catalog.class);
     assertThatThrownBy(() -> restores.revertLoad("timed", "any"))
         .hasMessageContaining("has a version column");
+  }
+
+  private SideTableClient startBackupOfASideTable(long seed) {
+    startSimulation(new Simulation(seed));
+    var client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), "depot");
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+    startBackup();
+    simulation.runFor(Duration.ofSeconds(2));
+    return client;
+  }
+
+  private void loadRow(SideTableClient client, String loadId, int key) {
+    simulation.awaitResult(client.openLoad(loadId, client.getTimeMicros()));
+    simulation.awaitResult(client.putChunk(loadId, 1, List.of(new Mutation(key, loadId))));
+    simulation.awaitResult(client.completeLoad(loadId, 1L));
+  }
+
+  @SeededTest
+  void revertIsRefusedOnlyForTheLoadWhoseLostRowsWereReplayed(long seed) {
+    SideTableClient client = startBackupOfASideTable(seed);
+    loadRow(client, "replicated", 0);
+    simulation.runFor(Duration.ofSeconds(20));
+    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
+    simulation.awaitResult(client.openLoad("lost", client.getTimeMicros()));
+    simulation.awaitResult(client.putChunk("lost", 1, List.of(new Mutation(1, "lost"))));
+    session.callServer(
+        new AdminRequest.CancelLoad(client.getTableId(), "lost"), AdminRequest.LoadResponse.class);
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+    simulation.replayLoss(Scenario.awaitFinalReport(simulation));
+    var restores = new Restores(session, LOCATION, false);
+
+    assertThatThrownBy(() -> restores.revertLoad(client.getName(), "lost"))
+        .hasMessageContaining("may have rows of loadId=lost");
+    restores.revertLoad(client.getName(), "replicated");
+    assertThat(readValues(session, client.getName()).values()).containsExactly("lost");
+  }
+
+  @SeededTest
+  void revertIsRefusedOnceTheHistoryBeginsAfterTheLoad(long seed) {
+    SideTableClient client = startBackupOfASideTable(seed);
+    loadRow(client, "bad", 0);
+    for (int index = 0; index <= Limits.RETAINED_ACTION_COUNT; index++) {
+      session.callServer(
+          index % 2 == 0
+              ? new AdminRequest.CreateKeyspace("depots")
+              : new AdminRequest.DropKeyspace("depots"),
+          Catalog.class);
+    }
+
+    assertThatThrownBy(
+            () -> new Restores(session, LOCATION, false).revertLoad(client.getName(), "bad"))
+        .hasMessageContaining("the history begins at");
   }
 
   private void writeRows(SideTableClient client, @Nullable String value, int... keys) {

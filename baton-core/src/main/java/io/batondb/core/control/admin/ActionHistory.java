@@ -29,9 +29,10 @@ record ActionHistory(ControlContext context, ChangeQueue queue) {
         responder,
         List.of(Documents.ACTIONS),
         update -> {
-          List<AdminAction> actions =
-              ActionLog.read(update).keepLatest(Math.max(0, limit)).actions();
-          return () -> responder.respond(new AdminRequest.ActionsResponse(List.copyOf(actions)));
+          ActionLog log = ActionLog.read(update).keepLatest(Math.max(0, limit));
+          return () ->
+              responder.respond(
+                  new AdminRequest.ActionsResponse(List.copyOf(log.actions()), log.truncated()));
         });
   }
 

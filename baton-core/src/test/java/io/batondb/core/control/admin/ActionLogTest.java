@@ -19,10 +19,11 @@ class ActionLogTest {
         IntStream.range(0, 3000)
             .mapToObj(index -> new AdminAction(index, "operator", "table drop", "scans", detail))
             .toList();
-    ActionLog log = new ActionLog(List.of()).appendActions(actions);
+    ActionLog log = new ActionLog(List.of(), false).appendActions(actions);
     assertThat(log.actions())
         .hasSizeBetween(300, Limits.RETAINED_ACTION_COUNT)
         .endsWith(actions.getLast());
+    assertThat(log.truncated()).isTrue();
     assertThat(Json.encode(log)).hasSizeLessThanOrEqualTo(192 << 10);
   }
 }
