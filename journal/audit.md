@@ -477,7 +477,7 @@ The 96 scripts that independent testers (models) had written for earlier bugs ra
 | scripts | result |
 | --- | --- |
 | 84 | Passed. Three of those wait for RocksDB's `*.sst` files or slow their reads, so copies with `*.run` were run too, and passed. |
-| `malformed-read-halts-server`, `repeated-subscribe-exhausts-memory`, `load-skip-unchecked` | Passed, but prove nothing: they send version 1 of the preface, which a server refuses. They were not ported. |
+| `malformed-read-halts-server`, `repeated-subscribe-exhausts-memory`, `load-skip-unchecked` | Passed, but prove nothing unchanged: they send version 1 of the preface, which a server refuses. Copies in the current formats passed on a build near `88a8280`, and each got the refusal that its fix has added, or its subscription. |
 | `salvage-prefers-lost-tail`, `salvage-loses-acknowledged-writes`, `salvage-overrides-link-rows`, `switchover-to-damaged-standby` | The set-up looks for `*.sst`. Copies with `*.run` passed. |
 | `manifest-fsync-damages-rows` | It fails the second fsync of `MANIFEST`. A copy that fails the next one of `manifest` passed. |
 | `automatic-failover-after-failed-start` | It waits for the log text "a failover could lose", which has been reworded. A copy with "could lose" passed. |
@@ -488,3 +488,13 @@ Twelve of the scripts about disks and the role store ran again on `56145a1`, as 
 The seven outage scripts passed once each on a build near `4f47a36`, or for the seventh near `6defe90`. In the four that restart crashed servers of the Active, every partition took writes 3.7 to 6.9 s after their start. Those were killed processes with small heaps on one machine, not a power loss.
 
 Of 96 variants of a CSV and a JSON Lines file, none was misread. A spreadsheet's row of totals loads as a row with the key `Total`.
+
+## Second readings
+
+A developer (a model) who had written none of these read them.
+
+| change | finding |
+| --- | --- |
+| `ResumeCheck` | Its conditions hold. Distrusting every stop beside a `ResumeState` was [a regression](restart-without-role-store.md#a-stop-of-all-servers-during-the-outage), which is fixed. |
+| `restore --revert-load`, `30aa714` | The order of reverts is right while the history lists them. It did not notice a history that had dropped a revert, or a load's rows that a replay had restored under another producer. |
+| `957f03a`, `8f63481`, `650f33a` | No check is weaker. The first restores the earlier queries, the second names who refuses, and the third only waits for a request that it had started. |

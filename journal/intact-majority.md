@@ -44,7 +44,8 @@ It was nine flags in `RestartCheck` and `RemoteLeader`, and every replica counte
 reports of the best log's voters. That removed the counting, the revocation of a wait, `VoterReports`, and the rule for a crash without a local witness. `RestartState` has five phases
 and a table of transitions, and `RestartStateTest` compares it with a model over 500 seeds.
 
-It is not shorter. The four classes went from 985 lines to 801, but the two new ones have 247; with `VoterReports`, that is 1,053 against 1,048.
+At first it was no shorter, because a second class derived a leader's waits from the phases, and `RemoteLeader` kept the time of the suspicion. Moving that time alone saved 4 of 1,080 lines, since each event then
+passed through both classes. As one class, it and the four have 1,032 lines, against 1,053 with `VoterReports` before. About a third of those are `StreamWitness`'s handling of forks.
 
 The first version decided as soon as no voter was awaited. A copy whose partner had moved then counted the moved replica as lost, and began a needless wait. It now needs a quorum's reports first.
 
@@ -60,7 +61,8 @@ The positions have been used again, so the lost receipts are `MAY_BE_LOST`, and 
 | A timer that stores all commit indexes | Not built. It adds fsyncs to an idle server. |
 
 **Open.** The comparison needs the leader's log. A replica that takes a snapshot, or has been rebuilt, drops its entries unseen (`PowerLossScenarioTest#serverThatNeedsASnapshot*`).
-It would have to compare the branches of its stream with the leader's first.
+It would have to compare the branches of its stream with the leader's first: a branch that is later than its last record, and begins below its known commit, overrules it.
+A `StreamQuery` to its leader gives those branches. The snapshot's offer and the member's removal must both wait for the answer, and a rewind's branch must cause no second report.
 
 ## Power loss on separate machines
 
@@ -88,6 +90,8 @@ No log counted as a copy. None had a torn batch either, because these disks keep
 The two slow runs needed the same machine, which took 6.5 and 6.8 s to listen; [the cause was the heap's pre-touching](jvm-options.md#the-start-no-longer-waits-for-the-heap). The three changes were measured only together, and that noise exceeds their gain with the Standby.
 The warm-up now waits 10 s after a restart. A start without any witness waits 1 s after its own handshake, instead of 3 s. The wait for the silent voter went from 1.8 s to 0.9 s.
 What stands in the way is the start of the JVM and the cold replay, which are over half of the time.
+
+**The question again.** The row store is new since those runs, and the start is shorter. Do writes now resume within 10 s? `benchmarks/PowerLossClient.java` is the client.
 
 ## Automatic failover
 

@@ -26,6 +26,12 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 8300316, near `6defe90` | The Standby answered a strong read with old rows. | After `recover`, it received the stream again, and passed the epoch in which it had been Active. As a switchover's target it takes strong reads, and only the stream's head decided. | The role record must name the cluster too, unless the stream is ahead of it. | `FormerActiveScenarioTest` |
 | 8201102, near `4cc225c` | Restored disks lost writes without a report, and reused their receipts. | The replicas took the Standby's report as their confirmation, but had no leader until it was discarded. | A discard after a report of later records counts like one before it. | `DiscardedWitnessScenarioTest#discardAfterAReport*` |
 | 8100771, `86f0118` | One clock moved the agreed time by over 5 s. | Without the other site, every backward step of under 5 s was followed, so they added up. | The role store bounds their sum. Without it, no step above 0.5 s is followed. | `ClockSourceScenarioTest#smallBackwardSteps*` |
+| 9005077, `bda825a` | A partition of the Standby stayed unreadable. | Its leader was damaged, and the only intact voter was on a draining server. A leadership moved only within the placement. | A damaged leader passes it to any intact voter. | `DamageScenarioTest#damagedLeaderIsRepaired*` |
+| 9013501, `bda825a` | A replay ended with a `NullPointerException`. | A new epoch replaced a skip, which is never hedged, with a read of the cursor, while the skip was in flight. Its response then recorded the latency of a hedgeable attempt. | Only an attempt that has started a hedge delay has a latency. | `HedgingTest#requestThatANewView*` |
+| 9014067, `bda825a` | A final report claimed an exact end, and its cut covered an erased write. | Restored disks had lost their witness to a discard. A failover came before the report, and only an owner suspended its stream for that. So the seal took the erased write's position. | An Offline cluster suspends it too. | `DiscardedWitnessScenarioTest#promotionOfTheDiscarded*` |
+| 126, with all features | A recovery never ended. | Its empty seed was on a draining server, and the balancer moved it before the replica existed. A partition without joining servers counted as one that shrinks. | The placement of a partition under recovery stays. | `RecoveryScenarioTest#drainDoesNotMove*` |
+| 1052, with all features | A backup never continued after a gap. | Wrong clocks moved the leadership every 10 s, and each one began the wait for the other cluster's leader again. | The server keeps the start of that wait. | `BackupScenarioTest#backupContinuesAfterAGap*` |
+| 197 and 265, with all features | A consumer got `UNAVAILABLE` until the test ended. | Its cursor was far beyond a stream that `recover --allow-empty` had emptied, which looked like a replica that is behind. | A later record that still precedes the cursor gives `CONFLICT`. | `ChangeFeedScenarioTest#cursorBeyond*` |
 | 8103001, `86f0118` | An export was erased at once. | [A new timer](erasure.md#loss-exports) took the time of a controller that had just started with a fast clock. | The timer is gone, and retirement needs a confirmed time. | `LossRetirementScenarioTest#controllerThatStarts*` |
 
 Seeds 6103928, 6104994 and 6151551 of `39e52b9` had the symptom of 6200676. Only their logs were read, not their traces.
@@ -46,15 +52,25 @@ Each check was changed only as far as the cause requires.
 | 6403638, the same | A paused witness objected to an old disk after that had caught up, and the injector had then restored a second one. The product rightly waits for `recover`. | The simulated operator runs it, if a partition has lost two voters at once. | none |
 | 6452595, the same | A fault of the role store can delay a server's record beyond its healing. A power loss then rightly leaves that log suspect. | `IntactMajorityCheck` first requires that every such mark is cleared. | none |
 | 6200588, `79a8964` | A workload took a load's version from a client clock that was 25 minutes ahead. The product rightly holds that load while the time is unconfirmed. | The version is at most 30 s ahead. | `ClockStartScenarioTest#versionAheadOfAnUnconfirmedTime*` has the product's side |
-| 8000088, `3f07856` | The simulated row store kept a row beyond its checkpoint, whose entry a damaged last batch then took. Only the store of an earlier release can do that, which is a known issue. | It keeps none on a disk whose last batch may be damaged. | none |
+| 8000088, `3f07856` | The simulated row store kept a row beyond its checkpoint, whose entry a damaged last batch then took. Only the store of an earlier release can do that, which is a known issue. | It keeps none on a disk whose last batch may be damaged. | `RecoveryExportScenarioTest#rowOfAnEarlierRelease*` shows the issue |
 | 8000477, `3f07856` | A row that one recovery had kept unverified and a second one lost is in the first one's export. | `IntactDiskCheck` accepts it there. | none |
 | 8100537, `86f0118` | A replayed delete is one version lower, and so equalled the lost delete before it. | `LossStatusCheck` accepts that pair. | none |
-| 8503256, `4f47a36` | A recovery revived a write's first attempt and lost its second. The stored row has the same value and a lower version, so the lost one is rightly `missing`. | `LoadOrderWorkload` accepts that after a revival. | none |
-| 955 and 676, `f309547` | The [costs of a stop without the role store](restart-without-role-store.md#what-it-costs). | Such a stop counts as a crash, and its next run may be superseded. | none |
+| 8503256, `4f47a36` | A recovery revived a write's first attempt and lost its second. The stored row has the same value and a lower version, so the lost one is rightly `missing`. | `LoadOrderWorkload` accepts that for a write that was applied with two versions, after a revival. | none |
+| 955 and 676, `f309547` | The [costs of a stop without the role store](restart-without-role-store.md#what-it-costs). | Its next run may be superseded. The stop itself counted as a crash, until the product was fixed. | none |
+| 9006272, `bda825a` | A load need not send again what the Standby has got in a snapshot. | `LossCheck` uses the reported positions there too. | none |
+| 9008344, `bda825a` | A revived entry forks the stream, and the cut then covers rows of the side that is kept. A duplicate gets such a row's receipt. | `AcknowledgementCheck` accepts a duplicate up to the last kept position, after a revival. | none |
 | 408, near `4cc225c` | A witness whose address the operator has moved cannot be asked. | `RestoredDiskCheck` omits it. | none |
 
 Later, the checks were narrowed again. An overruled entry must precede a restore, `LoadOrderWorkload` draws far-future versions while the time is confirmed, and the faults include block images that the record
 convicts, `undrop`, and restarts without the role store. A block image that no record convicts is still only in `PowerLossScenarioTest`, because most checks cannot follow the loss that it may cause.
+
+## Features in the random runs
+
+Conditional writes ran only without accidents, and range deletes, the change feed and backups only in scenarios of their own. Now one seed in seven has an `UpdateWorkload`, with range deletes and a
+consumer of its feed, and another has a `BackupWorkload`. `-Dbatondb.simulation.featureSeedDivisor=1` gives every seed both, which the table above calls "all features".
+
+About 2,100 such seeds found three bugs, where 20,000 seeds without those features found three. A range delete needed no model of its own: it is an atomic delete of the rows in its range.
+The checks skip a partition whose report covers surviving rows, like the others. They accept a cursor that has expired without asking whether the log budget explains it.
 
 ## Sweeps
 
@@ -74,6 +90,7 @@ Every sweep used seeds that no earlier one had. A count with a tilde is that of 
 | near `6defe90` | 4,800, of which 800 had only disk and operator accidents | 1 | | |
 | `4f47a36` | 2,000, and a part of the next 2,000 | 1 | | |
 | `56145a1` | 3,000 | 0 | | |
+| `bda825a` | 15,000 | 5 | 5,000 | 0 |
 
 The goal of 20,000 passing seeds on one commit was not reached: the machine ran 2 to 10 seeds per second, and the protocol kept changing. The rate with accidents was 2 in 5,000 at the last complete sweep, and
 nearly every failure had a cause of its own, so more seeds will find more. The sweeps from `3f07856` on failed 8 of about 20,000, each with its own cause, and half of them in the product.
