@@ -18,10 +18,9 @@ create_key_stores() {
     -Djavax.net.ssl.keyStore="$DATA_DIRECTORY/key.p12" -Djavax.net.ssl.trustStore="$DATA_DIRECTORY/trust.p12")
 }
 
-# The first two have Cassandra's numbers of requests in flight.
+# Cassandra's numbers of requests in flight.
 run_workloads() {
-  run_driver write 2048 25 8
+  run_driver write 2048 22 8
   run_driver read 512 12 5
-  run_driver write 8192 8 8
-  run_driver read 2048 8 5
+  run_driver read 2048 5 5
 }

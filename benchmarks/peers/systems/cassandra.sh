@@ -82,5 +82,6 @@ run_workloads() {
   ((EUID != 0)) || tune_scheduling
   run_driver write 2048 12 8
   run_driver read 512 16 5
+  run_driver read 2048 5 5
   run_driver bulk 1024 4 5
 }

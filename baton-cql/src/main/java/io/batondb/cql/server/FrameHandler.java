@@ -32,7 +32,10 @@ final class FrameHandler extends ByteToMessageDecoder {
   private static final int FLAGS_OFFSET = 1;
   private static final int STREAM_OFFSET = 2;
   private static final int LENGTH_OFFSET = 5;
-  private static final int FLUSH_BYTES = 64 << 10;
+  private static final int INITIAL_OUTPUT_BYTES = 2 << 10;
+
+  /** One TLS record. The driver decodes it while the next responses are encoded. */
+  private static final int FLUSH_BYTES = 16 << 10;
 
   /** Gets the requests of a connection. */
   interface Listener {
@@ -173,7 +176,8 @@ final class FrameHandler extends ByteToMessageDecoder {
       return;
     }
     if (output == null) {
-      output = socket.alloc().ioBuffer();
+      // Many small writes and one copy cost less than small writes to direct memory.
+      output = socket.alloc().heapBuffer(INITIAL_OUTPUT_BYTES);
       socket.eventLoop().execute(this::flushOutput);
     }
     int start = output.writerIndex();
