@@ -70,10 +70,7 @@ stand in for a leader whose disk is slow.
 
 ## What remains
 
-- Measure the latency against moves of empty replicas, with a disk per server, and then tune `CopyThrottle`. Growth needs 245 MB/s per sender to end in an hour.
-- Pages use the STREAM lane, which compresses them again with LZ4 on an I/O thread, and queues them ahead of the stream to the Standby. A lane of their own would save both.
-- A new replica should take a snapshot even if the log is complete.
-- A receiver's restart begins its copies again, and so does the loss of the Standby's fetching server.
-- The throttle watches writes, not look-ups. Copies also fill the page cache, and evict the blocks that look-ups use.
-- Nothing above a few GB per server has been copied. The rate of a copy between the clusters has not been measured.
-- `Increment.readNextBatch` and five local commands exist only for the logs of 39e52b9 and earlier.
+[What a copy costs](copy-cost.md) and [copies that outlast their receiver](resumed-copies.md) continue this entry, and reverse its decisions about restarts and about relaying.
+`benchmarks/replica-copies` has since got other arguments.
+
+`Increment.readNextBatch` and five local commands exist only for the logs of 39e52b9 and earlier.
