@@ -6,7 +6,7 @@ A replica of 29 GB takes minutes inside a cluster, and 12 minutes at the 40 MB/s
 after a restart of its receiver, and after the loss of the Standby's fetching server. A new replica also replayed a complete log, which had raised the write p99 from 30 to 640 ms.
 
 On separate machines, a `rejoin --discard` showed a second cost of relaying only complete copies. The last byte crossed the link after 68 s, but the rejoin
-had not ended after 120 s. A fetcher with a slow disk began its relays up to 40 s after its fetch, two at a time, at 55 to 140 MB/s.
+had not ended after 120 s. A fetcher with a slow disk began its relays up to 40 s after its fetch, two at a time, at 47 to 140 MB/s.
 
 ## A restart
 
@@ -37,7 +37,7 @@ and its listing matches the runs that it has. It waits only 5 s for the silent s
 and as the sender gave its slot to another partition.
 
 The two relays share their sender's rate, so they fall behind a fetch that runs at more than half of it. With `snapshotBytesPerSecond` at 30 MB/s on a local pair, a fetcher that was killed
-cost 289 MB on the link for a partition of 247 MB. Relays of copies that had ended sent 46 to 51% of their bytes afterwards, in place of 100%. `verify` found no difference.
+cost 289 MB on the link for a partition of 247 MB. Relays of copies that had ended sent 36 to 51% of their bytes afterwards, in place of 100%. `verify` found no difference.
 
 ## A complete log
 
