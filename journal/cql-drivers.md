@@ -22,7 +22,10 @@ The long form has eight processes with four writers each, ten switchovers with p
 | new servers are announced, and the stopping one closes each connection once it is idle | 9, among Go, Node.js and Python |
 | the table above | 0 of 85,237 |
 
-The first also showed that a busy connection is never idle, so a server now refuses every driver's new requests before it closes.
+A short run at a load average of 112 on 32 cores failed: one write of gocql exceeded its 600 ms, in a switchover whose held writes were answered after 420 ms.
+`.ci/run` therefore starts this test after the other process tests, and the page tells users of that release to raise the timeout.
+
+The first design also showed that a busy connection is never idle, so a server now refuses every driver's new requests before it closes.
 The alias depends on gocql's internals. A release without them falls back on that refusal, which is an error but a definite one.
 
 | decision | alternative | reason |

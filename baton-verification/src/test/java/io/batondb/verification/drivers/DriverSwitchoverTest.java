@@ -23,12 +23,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * Four drivers write through each cluster, with their default settings. They have real-time limits
  * down to 600 ms, so the test needs idle cores. {@code -Dbatondb.drivers.full=true} runs ten
  * switchovers instead of two, and restarts every server instead of two.
  */
+@Isolated
 @Tag("process")
 @Tag("drivers")
 @Timeout(900)
