@@ -60,9 +60,16 @@ The positions have been used again, so the lost receipts are `MAY_BE_LOST`, and 
 | A new epoch at every resumption, and a report that is inserted for it later | Exact, but not built: links, loads and the Standby assume that reports arrive in order. |
 | A timer that stores all commit indexes | Not built. It adds fsyncs to an idle server. |
 
-**Open.** The comparison needs the leader's log. A replica that takes a snapshot, or has been rebuilt, drops its entries unseen (`PowerLossScenarioTest#serverThatNeedsASnapshot*`).
-It would have to compare the branches of its stream with the leader's first: a branch that is later than its last record, and begins below its known commit, overrules it.
-A `StreamQuery` to its leader gives those branches. The snapshot's offer and the member's removal must both wait for the answer, and a rewind's branch must cause no second report.
+Raft's comparison needs the leader's log, so a replica that took a snapshot, or had been rebuilt, dropped its entries unseen. It now asks the leader for the branches of its stream first (`BranchCheck`).
+A restart always begins a branch. If one follows the same checksum as a committed record of the replica, and is another record, the replica is overruled from there.
+
+| option | result |
+| --- | --- |
+| Keep the last index of each term in the snapshot | Not built. It is exact too, but a new format for what the branches already have. |
+| Compare before every snapshot | Not built. It adds a round trip and a scan of the log to each copy. |
+| Compare only if the leader's term is 100 ahead | Chosen. Only a group that has given up on a silent voter skips that many. |
+
+It finds nothing after 128 later branches, if the leader does not answer for 10 s, or if another loss report has followed, which it takes for the cause.
 
 ## Power loss on separate machines
 

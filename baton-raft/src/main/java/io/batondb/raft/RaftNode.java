@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * afterwards.
  */
 public final class RaftNode {
+  /** A group that continues without the report of a silent voter skips this many terms. */
+  public static final int SKIPPED_TERM_COUNT = Uncertainty.SKIPPED_TERM_COUNT;
+
   /** The result of a {@link #requestReadIndex} that has failed. */
   public static final long NO_READ_INDEX = -1;
 
@@ -348,6 +351,11 @@ public final class RaftNode {
    */
   public long getOverruledIndex() {
     return roles.getOverruledIndex();
+  }
+
+  /** Sets {@link #getOverruledIndex}, which the host has found without the leader's log. */
+  public void markOverruled(long index) {
+    roles.markOverruled(index);
   }
 
   /** Like {@link #getCommitIndex}, with what earlier runs have stored. */

@@ -139,6 +139,11 @@ final class RoleMachine {
     return diverged;
   }
 
+  void markOverruled(long index) {
+    overruledIndex = index;
+    leaveGroup();
+  }
+
   long getOverruledIndex() {
     return overruledIndex;
   }

@@ -26,7 +26,7 @@ final class Uncertainty {
   private static final int REPORT_VALIDITY_TIMEOUTS = 3;
 
   /** More terms than a silent voter can have used within the seconds that an image may lack. */
-  private static final int SKIPPED_TERM_COUNT = 100;
+  static final int SKIPPED_TERM_COUNT = 100;
 
   private record TimedReport(LogReport report, long receivedNanos) {}
 

@@ -15,11 +15,12 @@ import io.batondb.verification.simulation.check.Convergence;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -115,23 +116,61 @@ class PowerLossScenarioTest {
   }
 
   /** See journal/intact-majority.md. */
-  @Test
-  @ExpectedFailure("writes that the image lacks")
-  void serverThatNeedsASnapshotReportsWhatABlockImageLacks() {
-    Simulation simulation = Scenario.createWithLogBudget(1, 1 << 14);
-    SimulatedPair pair = simulation.getPair();
-    simulation.expectFork();
-    List<Write> lost = restoreBlockImage(simulation, Duration.ZERO);
-    pair.getServers().stream().skip(1).forEach(SimulatedServer::start);
+  @SeededTest
+  void serverThatNeedsASnapshotReportsWhatABlockImageLacks(long seed) {
+    Simulation simulation = Scenario.createWithLogBudget(seed, 1 << 14);
+    List<Write> lost = continueOnBlockImage(simulation);
     for (int round = 0; round < 100; round++) {
       writeHop(simulation, 2);
     }
     simulation.runFor(Duration.ofSeconds(8));
 
-    pair.getServers(EAST).getFirst().start();
+    requireReportAfterReturn(simulation, lost);
+  }
+
+  @SeededTest
+  void serverWhoseReplicasWereRebuiltReportsWhatABlockImageLacks(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    SimulatedServer absent = pair.getServers(EAST).getFirst();
+    List<Write> lost = continueOnBlockImage(simulation);
+    writeHop(simulation, 2);
+    simulation.awaitResult(simulation.getOperator().addServer(EAST));
+    simulation.awaitResult(simulation.getOperator().drainServer(absent.getInfo().name()));
+    simulation.runFor(Duration.ofSeconds(20));
+    simulation.runUntil(
+        "the server was no voter",
+        () ->
+            IntStream.range(0, pair.getPartitionCount())
+                .noneMatch(
+                    partition -> pair.getLogs().isVoter(pair.getGroup(EAST, partition), absent)));
+
+    requireReportAfterReturn(simulation, lost);
+  }
+
+  /** Starts all servers but the first, which alone has the returned writes. */
+  private static List<Write> continueOnBlockImage(Simulation simulation) {
+    EventQueue events = simulation.getDeployment().getEvents();
+    long imageNanos = events.getNanoTime();
+    simulation.expectFork();
+    List<Write> lost = restoreBlockImage(simulation, Duration.ZERO);
+    simulation
+        .getPair()
+        .recordRestoredMajority(new SimulatedPair.Restore(EAST, imageNanos, events.getNanoTime()));
+    simulation.getPair().getServers().stream().skip(1).forEach(SimulatedServer::start);
+    return lost;
+  }
+
+  private static void requireReportAfterReturn(Simulation simulation, List<Write> lost) {
+    simulation.getPair().getServers(EAST).getFirst().start();
     simulation.runFor(Duration.ofSeconds(15));
 
     assertThat(lost).as("writes that the image lacks").allMatch(write -> isLost(simulation, write));
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    assertThat(simulation.getPair().getLossReports()).hasSize(1);
+    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, true)))
+        .hasSameSizeAs(lost)
+        .allMatch(row -> row.state() == MarkedRow.State.MISSING);
   }
 
   @SeededTest

@@ -9,6 +9,7 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.LogEndScan;
+import io.batondb.core.partition.loss.BranchCheck;
 import io.batondb.core.partition.loss.OverruledLog;
 import io.batondb.core.partition.loss.ReplacedLogExport;
 import io.batondb.core.partition.snapshot.ReplicaSnapshots;
@@ -39,6 +40,7 @@ final class GroupIncarnation {
   private final ReplicaSnapshots snapshots;
   private final ReplicaHost host;
   private final LogEndScan logEndScan;
+  private final BranchCheck branchCheck;
   private @Nullable ReplacedLogExport export;
   private @Nullable OverruledLog overruledLog;
   private long exportedEpoch;
@@ -61,6 +63,11 @@ final class GroupIncarnation {
     this.snapshots = snapshots;
     this.host = host;
     logEndScan = new LogEndScan(raft, log);
+    branchCheck = new BranchCheck(context, raft, log);
+  }
+
+  BranchCheck getBranchCheck() {
+    return branchCheck;
   }
 
   /** Runs before the replica sends anything under a new role record, and on every tick. */

@@ -161,13 +161,16 @@ public final class Replica implements PendingCheckpoint.Source {
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
       case PeerMessage.DamageNotice notice -> members.getDamaged().recordNotice(notice);
       case PeerMessage.LogStart report -> members.getLogStarts().recordReport(report);
-      case PeerMessage.MemberRemoval removal -> members.handleRemoval(removal);
+      case PeerMessage.MemberRemoval removal -> {
+        if (incarnation.getBranchCheck().permitsReplacement(serverId, removal.term())) {
+          members.handleRemoval(removal);
+        }
+      }
+      case PeerMessage.StreamSummary summary ->
+          incarnation.getBranchCheck().receiveSummary(summary);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
       case PeerMessage.ForSnapshot forSnapshot -> snapshots.receiveMessage(serverId, forSnapshot);
-      case PeerMessage.StreamPush _,
-          PeerMessage.StreamQuery _,
-          PeerMessage.StreamSummary _,
-          PeerMessage.LostRangeOffer _ -> {}
+      case PeerMessage.StreamPush _, PeerMessage.StreamQuery _, PeerMessage.LostRangeOffer _ -> {}
     }
     if (leadership != null) {
       leadership.receive(serverId, message);
@@ -175,7 +178,11 @@ public final class Replica implements PendingCheckpoint.Source {
   }
 
   private void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
-    if (members.isRecipient(offer.memberId()) && !raft.isDiverged()) {
+    if (members.isRecipient(offer.memberId())
+        && !raft.isDiverged()
+        && incarnation
+            .getBranchCheck()
+            .permitsReplacement(MemberIds.getServerId(raft.getLeaderId()), raft.getTerm())) {
       damageRepair.recordOffer();
       snapshots.receiveMemberOffer(serverId, offer);
     } else if (offer.memberId() == 0) {
