@@ -86,18 +86,11 @@ public record Mutation(
   public static <T> Mutation encodeAtomically(
       List<T> rows, Function<? super T, Mutation> encodeRow) {
     var mutations = new ArrayList<Mutation>(rows.size());
-    long byteCount = 0;
     for (T row : rows) {
       try {
         mutations.add(encodeRow.apply(row));
       } catch (BatonException e) {
         throw rows.size() == 1 ? e : e.withContext("the row at index=" + mutations.size());
-      }
-      // The rows may share one large value, so their encoding ends once it is certain to be
-      // refused.
-      byteCount += mutations.get(mutations.size() - 1).countBytes();
-      if (byteCount > Limits.MAX_REQUEST_BYTES) {
-        break;
       }
     }
     return combineAtomically(mutations);

@@ -28,12 +28,17 @@ final class KeySelection {
   KeySelection(KeyRestrictions restrictions, List<@Nullable ByteBuffer> values) {
     this.restrictions = restrictions;
     table = restrictions.table();
-    List<List<Object>> combinations = List.of(List.of());
+    var operands = new ArrayList<List<List<Object>>>(restrictions.equalities().size());
+    double keyCount = 1;
     for (Restriction restriction : restrictions.equalities()) {
-      List<List<Object>> tuples = evaluateKeys(restriction, values);
-      if ((long) combinations.size() * tuples.size() > MAX_KEY_COUNT) {
-        throw CqlException.invalid("IN selects more than %d keys or ranges", MAX_KEY_COUNT);
-      }
+      operands.add(evaluateKeys(restriction, values));
+      keyCount *= operands.getLast().size();
+    }
+    if (keyCount > MAX_KEY_COUNT) {
+      throw CqlException.invalid("IN selects more than %d keys or ranges", MAX_KEY_COUNT);
+    }
+    List<List<Object>> combinations = keyCount >= 1 ? List.of(List.of()) : List.of();
+    for (List<List<Object>> tuples : operands) {
       var extended = new ArrayList<List<Object>>(combinations.size() * tuples.size());
       combinations.forEach(first -> tuples.forEach(last -> extended.add(concatenate(first, last))));
       combinations = extended;

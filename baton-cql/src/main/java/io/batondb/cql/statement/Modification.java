@@ -170,7 +170,7 @@ final class Modification {
     List<Condition.Comparison> comparisons =
         conditions.stream().map(condition -> createComparison(condition, values)).toList();
     for (List<Object> key : selection.getPrefixes()) {
-      RowChange change = plan.addRow(table, key, written.size());
+      RowChange change = plan.addRow(table, key, cells);
       if (isInsert) {
         change.insertRow();
       } else if (assignments.isEmpty()) {

@@ -14,9 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the rows of a list of ranges to a consumer, in order. It requests later ranges ahead, and
- * doubles their number whenever a range ends, so a dense table is not read twice and a sparse one
- * takes few round trips.
+ * Passes the rows of a list of ranges to a consumer, in order. It requests as many later ranges
+ * ahead as the rows so far suggest, so that a dense table is not read twice and a sparse one takes
+ * few round trips.
  */
 final class RangeCursor {
   private static final int MAX_REQUEST_COUNT = 32;
@@ -27,9 +27,6 @@ final class RangeCursor {
     long getCapacity();
 
     void acceptRow(byte[] data, RowBlock.Reader row);
-
-    /** Learns of the size of each response when it arrives, and may throw to end the read. */
-    void reserveBytes(long byteCount);
   }
 
   private static final class Request {
@@ -50,6 +47,13 @@ final class RangeCursor {
   private final CompletableFuture<Optional<ReadPosition>> result = new CompletableFuture<>();
   private int nextRangeIndex;
   private int maxRequestCount;
+  private int endedRangeCount;
+  private long consumedRowCount;
+  private long bufferedBytes;
+
+  /** The highest {@link #bufferedBytes} so far, because the budget takes nothing back. */
+  private long reservedBytes;
+
   private boolean isAdvancing;
 
   /**
@@ -105,8 +109,10 @@ final class RangeCursor {
     boolean isNested = isAdvancing;
     isAdvancing = true;
     try {
-      if (receivedBytes > 0 && !result.isDone()) {
-        consumer.reserveBytes(receivedBytes);
+      bufferedBytes += receivedBytes;
+      if (bufferedBytes > reservedBytes && !result.isDone()) {
+        reader.reserveBytes(bufferedBytes - reservedBytes);
+        reservedBytes = bufferedBytes;
       }
       while (!isNested && !result.isDone()) {
         while (requests.size() < maxRequestCount && nextRangeIndex < ranges.size()) {
@@ -137,6 +143,8 @@ final class RangeCursor {
         break;
       }
     }
+    bufferedBytes -= rows.length();
+    consumedRowCount += rowCount;
     if (lastKey == null && rangeIndex == ranges.size() - 1) {
       result.complete(Optional.empty());
     } else if (consumer.getCapacity() == 0) {
@@ -146,7 +154,12 @@ final class RangeCursor {
                   ? ReadPosition.forRangeStart(rangeIndex + 1)
                   : new ReadPosition(rangeIndex, lastKey)));
     } else if (lastKey == null) {
-      maxRequestCount = Math.min(2 * maxRequestCount, MAX_REQUEST_COUNT);
+      double rowsPerRange = (double) consumedRowCount / ++endedRangeCount;
+      maxRequestCount =
+          (int)
+              Math.min(
+                  Math.ceil(consumer.getCapacity() / rowsPerRange),
+                  Math.min(2 * maxRequestCount, MAX_REQUEST_COUNT));
     } else {
       continueRange(new ReadPosition(rangeIndex, lastKey));
     }

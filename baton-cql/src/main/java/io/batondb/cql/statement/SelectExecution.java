@@ -134,10 +134,6 @@ final class SelectExecution implements Execution {
           public void acceptRow(byte[] data, RowBlock.Reader row) {
             rowCount++;
           }
-
-          // No row is kept, and the budget cannot take bytes back.
-          @Override
-          public void reserveBytes(long byteCount) {}
         };
     return readRanges(reader, ranges, start, counter)
         .thenApply(_ -> {
@@ -180,7 +176,8 @@ final class SelectExecution implements Execution {
 
     @Override
     public void acceptRow(byte[] data, RowBlock.Reader row) {
-      @Nullable Object[] values = table.getCodec().decodeValues(data, row);
+      @Nullable Object[] values = new Object[table.columns().size()];
+      table.getCodec().decodeKey(data, row, values);
       List<Object> key =
           table.keyColumns().stream()
               .map(column -> Objects.requireNonNull(values[column.index()]))
@@ -197,13 +194,8 @@ final class SelectExecution implements Execution {
                       /* reverse= */ false)
                   .lowerKey());
       byte[] orderKey = Arrays.copyOfRange(bound, RowKeys.getPrefixLength(bound, 0), bound.length);
-      rows.add(new OrderedRow(orderKey, collector.serializeRow(values)));
+      rows.add(new OrderedRow(orderKey, collector.serializeRow(data, row)));
       keyRowCount++;
-    }
-
-    @Override
-    public void reserveBytes(long byteCount) {
-      collector.reserveBytes(byteCount);
     }
 
     void finishKey() {

@@ -10,8 +10,11 @@ import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.TableSchema;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -27,9 +30,26 @@ record TableView(
     List<TableColumn> columns,
     List<TableColumn> keyColumns,
     int partitionColumnCount) {
+  /** The statements of a table share its columns, of which it may have a thousand. */
+  private static final Map<RowCodec, List<TableColumn>> COLUMNS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   static TableView create(TableName name, TableHandle handle) {
-    TableSchema schema = handle.table().schema();
-    List<Column> keys = handle.codec().getKeyColumns();
+    RowCodec codec = handle.codec();
+    List<TableColumn> columns = COLUMNS.computeIfAbsent(codec, TableView::createColumns);
+    return new TableView(
+        name,
+        handle,
+        columns,
+        codec.getKeyColumns().stream()
+            .map(key -> columns.get(codec.getColumnIndex(key.name())))
+            .toList(),
+        codec.getPartitionColumns().size());
+  }
+
+  private static List<TableColumn> createColumns(RowCodec codec) {
+    TableSchema schema = codec.getSchema();
+    List<Column> keys = codec.getKeyColumns();
     var columns = new ArrayList<TableColumn>();
     for (Column column : schema.columns()) {
       columns.add(
@@ -40,12 +60,7 @@ record TableView(
               keys.indexOf(column),
               schema.descending().contains(column.name())));
     }
-    return new TableView(
-        name,
-        handle,
-        columns,
-        keys.stream().map(key -> columns.get(handle.codec().getColumnIndex(key.name()))).toList(),
-        schema.listPartitionColumns().size());
+    return List.copyOf(columns);
   }
 
   RowCodec getCodec() {

@@ -8,8 +8,10 @@ import io.batondb.cql.syntax.Term;
 import io.batondb.cql.value.Literals;
 import io.batondb.cql.value.WireValues;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the name and type of each bind marker while a statement is prepared. */
 final class Variables {
+  private static final int MAX_MEAN_USE_COUNT = 2;
+
   private final SortedMap<Integer, ColumnSpec> specs = new TreeMap<>();
   private final Map<TableColumn, Integer> lastMarkers = new HashMap<>();
 
@@ -71,7 +75,19 @@ final class Variables {
       }
       values.add(options.namedValues.get(spec.name));
     }
+    // Each marker decodes its value again.
+    long addedBytes =
+        countBytes(values) - MAX_MEAN_USE_COUNT * countBytes(options.namedValues.values());
+    if (addedBytes > Limits.MAX_ROW_BYTES) {
+      throw CqlException.invalid(
+          "the markers repeat their named values to %d bytes; send one value for each marker",
+          countBytes(values));
+    }
     return values;
+  }
+
+  private static long countBytes(Collection<? extends @Nullable ByteBuffer> values) {
+    return values.stream().mapToLong(value -> value == null ? 0 : value.remaining()).sum();
   }
 
   static List<@Nullable ByteBuffer> requireCount(List<ColumnSpec> specs, List<ByteBuffer> values) {

@@ -31,7 +31,11 @@ final class WritePlan {
 
   private final Map<GroupKey, Group> groups = new LinkedHashMap<>();
   private int elementCount;
-  private long keyBytes;
+
+  /**
+   * At most the size of the encoded writes, so that {@code IN} cannot multiply a large value first.
+   */
+  private long minBytes;
 
   /** {@code call} is null unless the leader decides the mutation. */
   record AtomicWrite(Mutation mutation, @Nullable AtomicCall call) {}
@@ -50,14 +54,21 @@ final class WritePlan {
     }
   }
 
-  /** Returns the change of the row with {@code keyValues}, which gets {@code cellCount} cells. */
-  RowChange addRow(TableView table, List<Object> keyValues, int cellCount) {
+  /** Returns the change of the row with {@code keyValues}, which gets the values {@code cells}. */
+  RowChange addRow(TableView table, List<Object> keyValues, List<@Nullable Object> cells) {
     var key = new HashMap<String, @Nullable Object>();
     table
         .keyColumns()
         .forEach(column -> key.put(column.name(), keyValues.get(column.keyPosition())));
     byte[] encoded = table.getCodec().encodeKey(key);
-    countElements(key.size() + cellCount, encoded.length);
+    long byteCount = encoded.length;
+    for (Object cell : cells) {
+      byteCount +=
+          cell instanceof String text
+              ? text.length()
+              : cell instanceof byte[] blob ? blob.length : 0;
+    }
+    countElements(key.size() + cells.size(), byteCount);
     return getGroup(table, encoded).rows.computeIfAbsent(encoded, _ -> new RowChange(key));
   }
 
@@ -78,15 +89,15 @@ final class WritePlan {
     getGroup(table, Objects.requireNonNull(range.prefix())).rangeDeletes.add(mutation);
   }
 
-  private void countElements(int count, int byteCount) {
+  private void countElements(int count, long byteCount) {
     elementCount += count;
-    keyBytes += byteCount;
+    minBytes += byteCount;
     if (elementCount > MAX_ELEMENT_COUNT || groups.size() > MAX_GROUP_COUNT) {
       throw CqlException.invalid(
           "the request writes more than %d values or %d partition keys",
           MAX_ELEMENT_COUNT, MAX_GROUP_COUNT);
     }
-    validateSize(keyBytes);
+    validateSize(minBytes);
   }
 
   private static void validateSize(long byteCount) {

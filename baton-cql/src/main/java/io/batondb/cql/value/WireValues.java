@@ -78,7 +78,7 @@ public final class WireValues {
       case TEXT -> decodeText(bytes);
       case ASCII -> requireAscii(decodeText(bytes));
       case BLOB -> copyBytes(bytes);
-      case BOOLEAN -> bytes.get(findStart(type, bytes, 1)) != 0;
+      case BOOLEAN -> toBoolean(bytes.get(findStart(type, bytes, 1)));
       case SMALLINT -> bytes.getShort(findStart(type, bytes, Short.BYTES));
       case INT -> bytes.getInt(findStart(type, bytes, Integer.BYTES));
       case BIGINT -> bytes.getLong(findStart(type, bytes, Long.BYTES));
@@ -134,6 +134,14 @@ public final class WireValues {
           "a list or tuple ends after %d bytes of a length", input.remaining());
     }
     return input.getInt();
+  }
+
+  /** Cassandra keeps any other byte, also as a partition key of its own. */
+  private static boolean toBoolean(byte value) {
+    if (value != 0 && value != 1) {
+      throw CqlException.unsupported("a boolean whose byte is neither 0 nor 1, such as " + value);
+    }
+    return value == 1;
   }
 
   /** A stored timestamp has microseconds in 64 bits. */

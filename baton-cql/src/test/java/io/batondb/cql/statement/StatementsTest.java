@@ -86,6 +86,16 @@ class StatementsTest {
   }
 
   @Test
+  void namedValueCannotBeRepeatedWithoutBound() {
+    PreparedStatement statement =
+        prepare("SELECT * FROM t WHERE k = 1 AND c IN (" + ":c,".repeat(9999) + ":c)");
+
+    assertThatThrownBy(() ->
+            statement.bind(createOptions(List.of(), Map.of("c", ByteBuffer.allocate(1000)), null)))
+        .hasMessageContaining("to 10000000 bytes");
+  }
+
+  @Test
   void inCannotMultiplyARequestWithoutBound() {
     String hundred = formatNumbers(100);
 
@@ -101,7 +111,7 @@ class StatementsTest {
         .hasMessageContaining("more than 16777216 bytes");
     assertThatThrownBy(() ->
             bind(
-                "UPDATE t SET v = ? WHERE k = 1 AND c = '' AND d IN " + formatNumbers(1000),
+                "UPDATE t SET v = ? WHERE k = 1 AND c = '' AND d IN " + formatNumbers(3),
                 ByteBuffer.allocate(1 << 19)))
         .hasMessageContaining("the limit is 1048576");
     assertThatThrownBy(

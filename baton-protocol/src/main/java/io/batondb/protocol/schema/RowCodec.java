@@ -241,6 +241,26 @@ public final class RowCodec {
     return values;
   }
 
+  /** Like {@link #decodeValues}, but only the key columns of a put, into {@code values}. */
+  public void decodeKey(byte[] data, RowBlock.Reader reader, @Nullable Object[] values) {
+    keyCodec.parse(data, reader.getKeyOffset(), reader.getValueOffset(), values);
+  }
+
+  /**
+   * Finds the non-key fields of the stored row at {@code reader}, without decoding or validating
+   * them. That of column {@code i} is {@code data[bounds[2i], bounds[2i + 1])}, and starts at -1
+   * for null. A text's field is its UTF-8, and a blob's its bytes.
+   */
+  public void locateFields(byte[] data, RowBlock.Reader reader, int[] bounds) {
+    int start = reader.getValueOffset();
+    valueCodec.locateFields(data, start, start + reader.getValueLength(), bounds);
+  }
+
+  /** Returns the value of a field from {@link #locateFields}. */
+  public static Object decodeField(ColumnType type, byte[] data, int start, int end) {
+    return FieldCodec.decode(type, data, start, end);
+  }
+
   /**
    * Checks, without allocation, that the mutation at {@code reader} can be decoded, has a canonical
    * key and no columns beyond this schema, and is within the limits.

@@ -129,6 +129,23 @@ final class ValueCodec {
         columns[position].name(), columns[position].type());
   }
 
+  /** See {@link RowCodec#locateFields}. {@code data[start, end)} is a valid value. */
+  void locateFields(byte[] data, int start, int end, int[] bounds) {
+    int offset = start;
+    for (int index : indexes) {
+      int header = 0;
+      for (int shift = 0; offset < end; shift += 7) {
+        header |= (data[offset] & 0x7f) << shift;
+        if (data[offset++] >= 0) {
+          break;
+        }
+      }
+      bounds[2 * index] = header == 0 ? -1 : offset;
+      offset += Math.max(0, header - 1);
+      bounds[2 * index + 1] = offset;
+    }
+  }
+
   /**
    * Returns the offset of the field at {@code position} in the valid value {@code data[start,
    * end)}, or -1 if it is null.

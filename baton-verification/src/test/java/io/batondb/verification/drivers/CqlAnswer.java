@@ -38,6 +38,8 @@ record CqlAnswer(
 
   static final String SERVER_ERROR = describeCode(ProtocolConstants.ErrorCode.SERVER_ERROR);
 
+  private static final String ZERO_COUNT = "[0x0000000000000000]";
+
   private static String describeCode(int code) {
     return "error 0x%04x".formatted(code);
   }
@@ -159,16 +161,18 @@ record CqlAnswer(
 
   /**
    * Returns whether this is an error for a mistake that Cassandra has not come to in {@code
-   * reference}: it checks a write after its condition, and a key only if there is a range to read.
+   * reference}: it checks a write after its condition, and a key only if it selects something.
    */
   boolean isEarlierErrorThan(CqlAnswer reference) {
     if (!outcome.equals(INVALID) || reference.isError()) {
       return false;
     }
-    return reference.rows.isEmpty()
-        ? errorMessage.contains("a partition key cannot be empty")
-        : reference.metadata.getLast().contains("[applied]")
-            && reference.rows.getFirst().startsWith("[0x00");
+    if (reference.rows.isEmpty() || reference.rows.equals(List.of(ZERO_COUNT))) {
+      return errorMessage.contains("a partition key cannot be empty")
+          || errorMessage.contains("which only a DELETE of whole rows");
+    }
+    return reference.metadata.getLast().contains("[applied]")
+        && reference.rows.getFirst().startsWith("[0x00");
   }
 
   /** Returns whether this is a syntax error or an invalid request. */
