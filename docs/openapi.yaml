@@ -262,6 +262,8 @@ paths:
                         row: {type: object}
                         from: {type: array, items: {}}
                         to: {type: array, items: {}}
+                        after: {type: array, items: {}, description: "In place of from, if the start is exclusive."}
+                        through: {type: array, items: {}, description: "In place of to, if the end is inclusive."}
                         partition: {type: integer}
                         position: {type: integer, format: int64}
                         version: {type: integer, format: int64}

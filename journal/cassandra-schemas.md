@@ -9,10 +9,4 @@ the row store, the stream and the partition hash still see opaque keys.
 | Bounds follow the sort order | bounds by value | A bound of several columns with mixed directions has no order by value. A CQL layer swaps the bounds of a descending column. |
 | A descending column is inverted after its escapes | a comparator in the row store | The escaped form is prefix-free, so inverting it reverses the order. |
 
-The orders of `uuid` and `timeuuid` are tested against a comparator that was written from Cassandra's rules, and not against a server.
-
-## Next steps
-
-- Compare those orders with Cassandra 5 in the differential test.
-- Known differences: -0.0 and 0.0 are one key, a timestamp has microseconds, and a fixed-width type has no empty value.
-- A bound is inclusive below and exclusive above. `>` and `<=` on a prefix of the sort key need the successor of an encoded prefix, which `RowCodec.createRange` does not offer.
+The orders of `uuid` and `timeuuid` were first tested only against a comparator that was written from Cassandra's rules. The [differential test](cql-statements.md) has since found no difference.

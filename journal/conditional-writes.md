@@ -66,5 +66,3 @@ An update is also validated twice, before its read and at its admission; all val
 - The Standby's warm-up runs no update, so the first ones after a switchover run in the interpreter.
 - `baton bench` has no update workload, so they have not run at full size or on data beyond memory. There, each one costs a disk read.
 - `RandomFaultProcessTest` does not use `UpdateHistory`, and the simulator's update workload runs only in seeds without accidents.
-- A CQL layer calls `ClientCore.updateRow` with `RowWrite.Kind.PATCH` for `INSERT` and `UPDATE`. An `INSERT` of every column could be a plain put, but only if the leader
-  refuses it under a newer schema. Atomic batches take no partial writes or conditions yet, and conditions know only equality.

@@ -1,7 +1,9 @@
 package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.client.AtomicResult;
 import io.batondb.client.ClientCore;
 import io.batondb.client.Condition;
 import io.batondb.client.ConditionalResult;
@@ -13,6 +15,7 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.RowUpdate;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,6 +129,41 @@ class ConditionalWriteScenarioTest {
     simulation.finishAndVerify();
     assertThat(workloads)
         .allMatch(workload -> workload.getAppliedCount() > 200 && workload.getFailedCount() > 200);
+  }
+
+  @SeededTest
+  void atomicWriteOfTheMostRowsIsSavedWholeOrReturnsEachRowOrIsRefused(long seed) {
+    var simulation = new Simulation(seed);
+    simulation.awaitResult(simulation.getOperator().createTable(TABLE, RowKey.SCHEMA));
+    ClientCore client = startClient(simulation, PathChoice.GATEWAYS);
+    int rowCount = RowUpdate.MAX_ATOMIC_BATCH_SIZE;
+    String value = "v".repeat(200);
+    BiFunction<Integer, Condition, CompletableFuture<AtomicResult>> patchKeys =
+        (count, condition) ->
+            client.writeAtomically(
+                TABLE,
+                IntStream.range(0, count)
+                    .mapToObj(hop ->
+                        new RowWrite(
+                            RowWrite.Kind.PATCH, new RowKey("p", hop).toColumns(), condition))
+                    .toList());
+    assertThat(simulation.awaitResult(patchKeys.apply(rowCount, Condition.ifAbsent())).applied())
+        .isTrue();
+    simulation.awaitResult(
+        client.putAtomically(
+            TABLE,
+            IntStream.range(0, rowCount)
+                .mapToObj(hop -> Map.of("parcel", "p", "hop", hop, "value", value))
+                .toList()));
+
+    // The first fits in the response, and the second is read afterwards.
+    for (int count : List.of(100, rowCount)) {
+      assertThat(simulation.awaitResult(patchKeys.apply(count, Condition.ifAbsent())).currentRows())
+          .hasSize(count)
+          .allMatch(row -> value.equals(row.get("value")));
+    }
+    assertThatThrownBy(() -> simulation.awaitResult(patchKeys.apply(rowCount + 1, Condition.NONE)))
+        .hasMessageContaining("at most 1000");
   }
 
   @SeededTest
