@@ -211,9 +211,6 @@ final class Leader implements ConnectionListener {
         var write = (WriteRequest) request.body();
         session.send(new Envelope(request.requestId(), new WriteResponse(new Receipt(write.epoch(), write.partition(), 1, 1), false)));
       }
-      if (requests.size() > 1) {
-        session.expediteFlush();
-      }
     });
   }
 

@@ -34,6 +34,7 @@ public class PacedConnection implements Connection {
   private int batchBytes;
   private @Nullable Expiry batchExpiry;
   private Scheduler.@Nullable Cancellable timer;
+  private boolean flushImminent;
   private long lastFlushNanos = Long.MIN_VALUE / 2;
 
   public PacedConnection(Connection connection, Scheduler scheduler, LongSupplier intervalNanos) {
@@ -105,8 +106,20 @@ public class PacedConnection implements Connection {
     return true;
   }
 
-  /** Passes the waiting messages on within this call. */
-  protected final void flushBatch() {
+  /**
+   * Flushes ahead of the queued events and timers, unless the last flush was within the interval.
+   */
+  protected final void flushIfIntervalHasPassed() {
+    if (!flushImminent
+        && !batch.isEmpty()
+        && scheduler.getNanoTime() - lastFlushNanos >= intervalNanos.getAsLong()) {
+      flushImminent = true;
+      scheduler.executeAfterIteration(flushTask);
+    }
+  }
+
+  private void flushBatch() {
+    flushImminent = false;
     cancelTimer();
     if (batch.isEmpty()) {
       return;

@@ -138,6 +138,11 @@ final class LoopScheduler implements Scheduler {
   }
 
   @Override
+  public void executeAfterIteration(Runnable task) {
+    loop.runAfterIteration(new GuardedTask(task));
+  }
+
+  @Override
   public <T> void computeInBackground(Supplier<T> work, Consumer<T> onResult) {
     background.execute(
         new GuardedTask(() -> {

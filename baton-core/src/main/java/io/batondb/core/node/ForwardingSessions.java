@@ -11,7 +11,6 @@ import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Urgency;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -20,16 +19,9 @@ import java.util.Map;
  * nearly every response would have a packet of its own. See journal/response-pacing.md.
  */
 final class ForwardingSessions {
-  /** The answer to a held write is not delayed if its age is this near to the greatest. */
-  private static final long OLDEST_WRITE_MARGIN_MICROS = 25_000;
-
-  private static final long MAX_AGE_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final Scheduler scheduler;
   private final SendPacer pacer;
   private final Map<Connection, Session> sessions = new HashMap<>();
-  private long maxAgeMicros;
-  private long maxAgeExpiryNanos = Long.MIN_VALUE;
 
   ForwardingSessions(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -67,26 +59,13 @@ final class ForwardingSessions {
     return session == null ? socket : session;
   }
 
-  /**
-   * Returns whether {@code response} answers one of the held writes that have waited longest. While
-   * the owner thread works off a backlog, a timer would run 15 to 50 ms late. The others stay
-   * paced, or their packets would exceed the congestion window between the sites.
-   */
-  private boolean isAmongOldest(Message response) {
-    ServerTimes times = response instanceof WriteResponse write ? write.times() : null;
-    if (times == null || times.heldMicros() == 0) {
-      return false;
-    }
-    long ageMicros = times.sumMicros();
-    long nowNanos = scheduler.getNanoTime();
-    if (ageMicros > maxAgeMicros || nowNanos >= maxAgeExpiryNanos) {
-      maxAgeMicros = ageMicros;
-      maxAgeExpiryNanos = nowNanos + MAX_AGE_MEMORY_NANOS;
-    }
-    return ageMicros >= maxAgeMicros - OLDEST_WRITE_MARGIN_MICROS;
+  private static boolean answersHeldWrite(Message message) {
+    ServerTimes times =
+        message instanceof Envelope(_, WriteResponse response) ? response.times() : null;
+    return times != null && times.heldMicros() > 0;
   }
 
-  /** Delays only successes, and not the answer to the last open request or an oldest write. */
+  /** Delays only successes, and not the answer to the last open request. */
   private final class Session extends PacedConnection {
     int unansweredCount;
     private boolean fenceAnnounced;
@@ -111,8 +90,10 @@ final class ForwardingSessions {
           || response.body() instanceof Failure) {
         expediteFlush();
       }
-      if (message instanceof Envelope response && isAmongOldest(response.body())) {
-        flushBatch();
+      // While the owner thread works off a backlog, a timer would run 15 to 50 ms late. More than
+      // one packet per interval would exceed the congestion window between the sites.
+      if (answersHeldWrite(message)) {
+        flushIfIntervalHasPassed();
       }
     }
 

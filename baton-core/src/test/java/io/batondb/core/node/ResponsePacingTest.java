@@ -11,6 +11,7 @@ import io.batondb.protocol.message.ServerTimes;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Connection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -82,21 +83,24 @@ class ResponsePacingTest {
   }
 
   @Test
-  void leaderAnswersOnlyTheOldestHeldWritesWithoutATimer() {
+  void leaderWhoseTimersAreLateAnswersHeldWritesOncePerInterval() {
     startBusyGateways();
+    RecordingConnection socket = sockets.getFirst();
 
-    List<Integer> heldMillis = List.of(0, 200, 180, 170, 300, 200);
-    for (int index = 0; index < heldMillis.size(); index++) {
-      answerHeldWrite(sockets.get(index), heldMillis.get(index));
+    var flushSteps = new ArrayList<Integer>();
+    for (int step = 0; step < 40; step++) {
+      answerHeldWrite(socket, 200);
+      answerHeldWrite(sockets.getLast(), 0);
+      scheduler.runTasks();
+      if (!socket.messages.isEmpty()) {
+        flushSteps.add(step);
+        socket.messages.clear();
+      }
+      scheduler.advanceTime(STEP);
     }
 
-    assertThat(sockets.subList(0, heldMillis.size()).stream().map(socket -> socket.messages.size()))
-        .containsExactly(0, 1, 1, 0, 1, 0);
-
-    // A later pause may be shorter.
-    answerRequests(1100);
-    answerHeldWrite(sockets.getFirst(), 100);
-    assertThat(sockets.getFirst().messages).isNotEmpty();
+    assertThat(flushSteps).containsExactly(11, 22, 33);
+    assertThat(sockets.getLast().messages).isEmpty();
   }
 
   @Test

@@ -17,9 +17,4 @@ public record ServerTimes(
     int applyMicros,
     int priorStallMicros,
     int followerId,
-    int leaderId) {
-  /** Returns the time from the request's arrival to its response. */
-  public long sumMicros() {
-    return (long) busyMicros + heldMicros + encodeMicros + fsyncMicros + quorumMicros + applyMicros;
-  }
-}
+    int leaderId) {}

@@ -29,6 +29,14 @@ public interface Scheduler extends Executor {
   @Override
   void execute(Runnable task);
 
+  /**
+   * Like {@link #execute}, but a busy event loop runs {@code task} before it next writes to its
+   * sockets, ahead of the other queued events. Call it on the owner thread.
+   */
+  default void executeAfterIteration(Runnable task) {
+    execute(task);
+  }
+
   /** Runs {@code task} on the owner thread after {@code delay}. */
   Cancellable schedule(Duration delay, Runnable task);
 
