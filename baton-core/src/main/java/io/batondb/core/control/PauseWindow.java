@@ -20,6 +20,9 @@ public final class PauseWindow {
   /** A round of markers, and the commit of the fence. */
   private static final long PREPARATION_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** The timeout of a round of markers, and the status that precedes the next one. */
+  private static final long MAX_ROUND_INTERVAL_NANOS = Duration.ofMillis(1500).toNanos();
+
   private final Scheduler scheduler;
   private boolean paused;
   private long endNanos;
@@ -45,7 +48,7 @@ public final class PauseWindow {
    */
   public void followMarkers(MarkerPurpose purpose) {
     if (!paused && purpose == MarkerPurpose.FENCE_SOON) {
-      fenceNearUntilNanos = scheduler.getNanoTime() + PREPARATION_NANOS;
+      fenceNearUntilNanos = scheduler.getNanoTime() + MAX_ROUND_INTERVAL_NANOS;
       // The last round was slow, perhaps because of a server whose leaderships must leave.
       endNanos = 0;
     } else if (!paused && purpose == MarkerPurpose.FENCE_NEXT) {

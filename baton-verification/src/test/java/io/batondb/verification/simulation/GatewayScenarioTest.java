@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ClientCore;
 import io.batondb.client.ReadOptions;
+import io.batondb.core.message.SwitchoverMessage.MarkerRequest;
 import io.batondb.producer.PathChoice;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
@@ -37,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -112,6 +114,46 @@ class GatewayScenarioTest {
     starvation.cancel();
     client.measureMaxWait(Duration.ofSeconds(8));
     assertThat(client.gateway).isEqualTo(first);
+  }
+
+  @SeededTest
+  void lateServerSendsItsClientsAwayOnlyForASwitchover(long seed) {
+    var client = new TimedClient(startSimulation(seed), EAST);
+    client.measureMaxWait(Duration.ofSeconds(6));
+    SimulatedServer first = client.gateway;
+    Simulation simulation = client.simulation;
+    delayFourTicks(simulation, first);
+    client.measureMaxWait(Duration.ofSeconds(1));
+    assertThat(client.gateway).isEqualTo(first);
+    client.measureMaxWait(Duration.ofSeconds(4));
+
+    simulation.getNetwork().addDelay(Scenario.selectStreamLane(simulation), Duration.ofMillis(200));
+    var _ =
+        simulation
+            .getOperator()
+            .startSwitchover(false, Scenario.LONG_TIMEOUT, Scenario.LONG_TIMEOUT);
+    var markersSent = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> markersSent.compareAndSet(false, message instanceof MarkerRequest));
+    simulation.runUntil("the rounds of markers had begun", markersSent::get);
+    delayFourTicks(simulation, first);
+    client.measureMaxWait(Duration.ofSeconds(1));
+    assertThat(client.gateway).isNotEqualTo(first);
+
+    client.measureMaxWait(Duration.ofSeconds(8));
+    assertThat(client.gateway).isEqualTo(first);
+  }
+
+  /** Such a burst does not cut the server's load share. */
+  private static void delayFourTicks(Simulation simulation, SimulatedServer server) {
+    for (int index = 0; index < 4; index++) {
+      Scheduler.Cancellable pause = server.getMachine().findProcess().pause();
+      simulation.runFor(Duration.ofMillis(60));
+      pause.cancel();
+      simulation.runFor(Duration.ofMillis(5));
+    }
   }
 
   /** A probe that waits for a flush during a stall is late through no fault of the gateway. */

@@ -185,6 +185,20 @@ class SlowServerScenarioTest {
   }
 
   @SeededTest
+  void leadershipsThatLeaveDuringTheRoundsOfMarkersCostNoTimeout(long seed) {
+    var fixture = new Fixture(seed, 3);
+    starveServer(fixture.simulation.getPair().getServers(EAST).getLast());
+    fixture.simulation.runFor(Duration.ofMillis(700));
+    var _ =
+        fixture
+            .simulation
+            .getOperator()
+            .startSwitchover(false, Duration.ofSeconds(10), Scenario.LONG_TIMEOUT);
+    fixture.simulation.runFor(Duration.ofMillis(1300));
+    assertThat(fixture.simulation.getPair().getRoles().getActive()).isEqualTo(WEST);
+  }
+
+  @SeededTest
   void starvedServerOfTheStandbyLeadsUntilItIsSaturated(long seed) {
     var fixture = new Fixture(seed, 3);
     Map<String, Long> expectedCounts = fixture.countLeaderships(WEST);
@@ -254,6 +268,39 @@ class SlowServerScenarioTest {
     fixture.simulation.runFor(SETTLE_TIME);
     Scenario.completeSwitchover(fixture.simulation);
     assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
+  }
+
+  @SeededTest
+  void pauseAfterTheFaultOfAnotherServerIsDetectedAsSoon(long seed) {
+    var fixture = new Fixture(seed, 3);
+    List<SimulatedServer> servers = fixture.simulation.getPair().getServers(EAST);
+    Scheduler.Cancellable firstPause = getProcess(servers.get(1)).pause();
+    fixture.simulation.runFor(Duration.ofMillis(400));
+    firstPause.cancel();
+    fixture.measureMaxWaitMillis(Duration.ofSeconds(8));
+
+    getProcess(servers.getFirst()).pause();
+    assertThat(fixture.measureMaxWaitMillis(SETTLE_TIME)).isLessThan(250);
+  }
+
+  @SeededTest
+  void noLeadershipReturnsToAServerThatIsLaterThanTheLeader(long seed) {
+    var fixture = new Fixture(seed, 3);
+    Map<String, Long> expectedCounts = fixture.countLeaderships(EAST);
+    Scheduler.Cancellable restart =
+        ServerFault.KILL.inject(fixture.simulation, fixture.getServer(EAST));
+    fixture.simulation.runFor(SETTLE_TIME);
+    restart.cancel();
+    // One tick in seven is late, which does not cut the server's load share.
+    Scheduler.Cancellable stalls =
+        getProcess(fixture.getServer(EAST))
+            .limitDutyCycle(Duration.ofMillis(320), Duration.ofMillis(50));
+    fixture.simulation.runFor(Duration.ofSeconds(12));
+    assertThat(fixture.countLeaderships(EAST)).doesNotContainKey("east-1");
+
+    stalls.cancel();
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    assertThat(fixture.countLeaderships(EAST)).isEqualTo(expectedCounts);
   }
 
   @SeededTest

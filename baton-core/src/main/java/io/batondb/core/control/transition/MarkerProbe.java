@@ -89,6 +89,9 @@ final class MarkerProbe {
     }
     if (partitionCount >= expectedCount) {
       finishRound(roundId, maxRoundTripMillis);
+    } else if (pendingServerCount == 0) {
+      // Leaderships have moved, and no further response can come.
+      finishRound(roundId, TIMED_OUT);
     }
   }
 
