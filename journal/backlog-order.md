@@ -1,7 +1,7 @@
 # The order of the held writes
 
-**Problem.** At full size, the median new leader answered its first held writes 31 ms after the promotion, and the last one 58. The backlog ended after 48 and 112.
-The owner thread was busy for three quarters of that time, with no single cause: admission, applying, responses and Raft's sockets had a sixth to a quarter each.
+**Problem.** At full size, on good hosts, the median server of the target had applied its first slice of held writes 40 ms after the promotion, and the last one 64. The backlog ended after about 60 and 120.
+The owner thread was the busiest thread in that time, with no single cause: admission, applying with its responses, and Raft's sockets had a sixth to a quarter each.
 Only the oldest writes decide the longest wait, and [slices by arrival](switchover-wait.md#the-oldest-held-write) did not isolate them:
 
 - Every gateway sends all its unanswered writes at once, so the first arrivals span 35 to 105 ms of ages.
@@ -26,6 +26,8 @@ The slice on one quiet machine of 32 cores, in one run of 40 switchovers. The va
 The order helps only towards the clients, where the duplicates are. The delay gains 10 ms in both directions. Two and three slices are equal here. Three stay, because their first is smaller.
 The report's *activation* ends with the last slice, so it is now up to 32 ms longer, while the longest wait is shorter.
 
+At full size, in runs on different machines and with other changes between them, the median server applied its first slice 24 ms after the promotion, from 40 on better hosts and 64 on worse ones. The last server needed 84, from 64 and 112.
+
 **Wrong at first.** A backlog of a few dozen writes was delayed too, which gains nothing. `PauseScenarioTest` noticed, and the delay now starts at 48 writes in a partition.
 
 ## Designs that lost again
@@ -33,6 +35,6 @@ The report's *activation* ends with the last slice, so it is now up to 32 ms lon
 | design | why |
 | --- | --- |
 | Commit the held writes during the role store's round trip, and only acknowledge them at the promotion | The first slice now costs 8 ms on the slice, which is all that is left to gain there. Acknowledged rows would be outside the stream for one commit, and every snapshot, export, salvage and loss report would have to know that. |
-| Admit and compress during the round trip, and propose at the promotion | The first slice's admission takes about 1 ms, by the profile. The later ones have slack. |
+| Admit and compress during the round trip, and propose at the promotion | The admission of a third took about 4 ms in the profile, so that of the first slice is estimated at 1.5. The later ones have slack. |
 | An age in the request | It is exact with different timeouts too, for a change of the wire format and of every hop. |
 | Let the target promote itself, with a vote that the old Active sends with the fence | It would save the role store's 70 ms. A rollback without the target must know whether the target has decided, so one round trip has to follow the drain, or the rollback has to wait for a lease. |

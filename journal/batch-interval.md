@@ -52,7 +52,7 @@ The maximum was then moved from 0.6 to 0.7 to shorten that wait, which was not m
 With two of eight servers starved and ten switchovers, the old code fell behind for the whole run (write p50 9.8 s, 120,000 requests unsent) and the linear rule did not (96 ms, none). That is one run each,
 and the old one had more steal.
 
-[The slice's figures](../docs/performance.md#the-slice-on-one-machine) compare the release with all changes of this period, alternately: 87 to 95 µs per row before and 79 to 82 after, with no loss for callers that wait.
+[The slice's figures](slice-runs.md#gateways-commit-against-the-release-on-one-machine) compare the release with all changes of this period, alternately: 87 to 95 µs per row before and 79 to 82 after, with no loss for callers that wait.
 
 ## What is left
 

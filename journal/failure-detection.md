@@ -75,3 +75,23 @@ The client rate is 2% below the baseline; single runs cannot tell that from nois
 ## Left open
 
 A failed server's partitions can go only to their other replicas. Those do not pass their own leaderships further along the ring.
+
+## The slice on separate machines, with load shares
+
+**The question.** How long does a write wait when one of three Active servers is killed, paused or stopped, and which step takes the time? One machine has no real sockets to close, and no starved hosts.
+
+3 + 3 servers of 6 cores, 300 clients, all write paths, TLS. Each fault hit each server once. The hosts withheld 2 to 15% of the Active servers' time and up to 29% of a client machine's, and seconds without a fault had waits of 200 to 300 ms.
+
+| `3d81d861`, ms | target | suspected by both followers | elected | longest write |
+| --- | --- | --- | --- | --- |
+| killed | 250 | 76; 177; 257 | 126; 298; 309 | 302; 595; 666 |
+| paused | 400 | 289; 326; 333 | 371; 383; 383 | 640; 498; 594 |
+| stopped gracefully | 100 | | 31, in the one examined | 112; 258; 169 in the first second |
+
+**The worst gap was a timeout of 240 ms.** The limit doubles for 10 s after another server was impaired or had a reduced share, which on these hosts is always. That rule protects a successor with long queues, but the tick that sends a probe
+does not wait in them. An overdue probe now keeps the limit of 120 ms. In the simulator, a pause 8 s after another one costs under 250 ms instead of 320.
+
+| not built | why |
+| --- | --- |
+| A second process that shares the server's memory, so that a kill closes the sockets before the memory is freed | It would save about 130 ms, and needs `clone` from Java. |
+| A timer for the timeout, instead of the tick | It saves 30 ms on average, and makes most stalls of 150 ms a takeover. |

@@ -42,12 +42,35 @@ The later runs also have cheaper owner threads and gateways, so the table does n
 | Hand each partition over by itself, without the role store | The pause would be 75 ms without a barrier. But a drain that cannot finish could no longer roll back, and both clusters would take writes at once. |
 | Initialize all classes at the start, instead of the scratch pair | The deoptimizations in a first switchover come from lambdas that have never been linked, and a write path that has never run is not compiled at all. |
 
+## With an ordered backlog, early collections and a quiet role store
+
+[The backlog's order](backlog-order.md), [the collections](collections-in-a-pause.md) and [the role store](role-store-commit.md) each have their own measurement. These runs also have
+cheaper clients and gateways, and **different hosts**. Each cell has the median server, the 90th percentile and the last, as medians over the switchovers.
+
+| step, from a server's own receipt of the record | limit | `f3095470` | `bda825a6` | `e86c30f2` |
+| --- | --- | --- | --- | --- |
+| cores withheld from an east server: median; 90% | | 0.17; 0.59 | 0.99; 1.90 | 0.42; 2.03 |
+| switchovers | | 10 | 10 | 16 |
+| the fence is committed | 3 | 14; 20; 30 | 24; 35; 55 | 14; 25; 45 |
+| the target has applied it | 38 | 62; 72; 98 | 86; 112; 141 | 64; 83; 112 |
+| the promotion is sent | 40 | 106 | 156 | 121 |
+| it arrives at the target | 110 | 206; 208; 212 | 246; 254; 258 | 216; 222; 231 |
+| from then: the first slice is applied | 3 | 40; 56; 64 | 64; 91; 112 | **24**; 44; 84 |
+| each client machine's longest write | 149 | 414; 460; 482 | 610; 668; 795 | 445; 471; 542 |
+| from the request to the command's end | 400 | 2,600 | 5,800 | 3,900 |
+
+The median client machine waited 435 in the first switchover of the last run, so **the first is no longer the worst**. It was 780 in the run before.
+
 ## What stands in the way
 
-1. **Three Raft commits in sequence, each the slowest of 40 servers.** One takes 15 to 20 ms on these machines, where a packet within a site needs 2 to 10.
-2. **The role store's commit takes 90 to 100 ms** for a limit of 70, and 80 on a quiet machine. The members were not profiled.
-3. **The way back.** The slowest writes spend 120 to 200 ms in the network and the gateway, of which at most 70 are distance. A gateway gets the answers to a whole pause at once.
-4. **Loads and links** resume with seconds of rows, which still gave the longest wait in at least one of the last ten switchovers. With a cold first switchover, they had given waits near 1 s.
+1. **The slowest server of each step.** The median one has drained after 64 ms and the last after 112, and the first slice takes 24 and 84. Together that is 110 ms. They were mostly starved servers.
+2. **Some are starved only under load.** One server of the target had no late ticks as a Standby, kept its leaderships, and began to shed them 0.6 s after two promotions. The kernel's steal counter may show that earlier, and was not tried.
+3. **Three Raft commits in sequence**, of 12 to 24 ms each on these machines, where a packet within a site needs 2 to 10.
+4. **The way to the leader before the fence, and back after the promotion:** about 150 ms of the median client machine's 445, of which 35 are distance.
+5. **A transfer costs a remote client a round trip,** because the old leader refuses the writes that it has held. It could forward them through `Relay`. On the slice, such a transfer was the longest wait of several switchovers.
+
+**The scratch pair stays.** After it, a server loads at most five small classes in its first pause, and discards no compiled method. In that pause, 9% of the owner's samples are in unoptimized code, and 3% in later ones, with no method above two samples.
+Nothing simpler runs the append and the response of a write on a Standby.
 
 ## One failed server
 
@@ -85,5 +108,3 @@ on a quiet host, with 40 s of warm-up and no run of the old code beside it, had 
 | 3 | 0.9; 653, 1,217; 443; 1,307 | 1.1; 461, 533; 297; 823 |
 
 Only the third pair is comparable. The targets of 350 and 500 are missed. Waits of seconds were the generator's, and came only with steal, as in two earlier runs.
-
-Next: measure the p99 without switchovers, and profile the role store's members in a pause.

@@ -128,3 +128,17 @@ The first run also had less CPU, so the number of clients may not explain the wh
 | the old Active's return, and its `rejoin` of 10 s | | 815 |
 
 Each partition had about 28,000 [cursors](../docs/sizing.md#producers) during the failover.
+
+## Gateways' commit against the release, on one machine
+
+Three alternating runs each, with 300 clients. The switchovers had 18 cores, and the other rows 14 at the same time. The first run of each commit had the most steal.
+
+| | `39e52b9` | `6f61857` |
+| --- | --- | --- |
+| ten switchovers: median of the longest write wait, ms | 304, 305, 267 | 253, 286, 256 |
+| the worst of them | 591, 406, 461 | 478, 585, 370 |
+| their median fence; activation, ms | 20, 15, 17; 54, 48, 51 | 12, 10, 9; 42, 46, 36 |
+| without switchovers, 15 s: server CPU per row, µs | 95, 90, 87 | 81, 82, 79 |
+| write p50; p99, ms | 27, 10, 13; 117, 32, 70 | 15, 11, 11; 62, 25, 23 |
+| `bench --rate max --concurrency 1`: write p50, ms | 1.9, 1.6, 1.3 | 1.5, 1.4, 1.4 |
+| `--concurrency 256`: writes/s | 43,000, 56,000, 60,000 | 54,000, 62,000, 63,000 |

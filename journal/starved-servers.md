@@ -68,3 +68,23 @@ The last column also has cheaper servers and gateways, so its p99 is not the gai
 **Left open.** A server with a burst in each backoff of 32 s ends with no leaderships: 3 to 6 of 40 did, and the busiest had 35 to 47 instead of 26. Since that run, a transfer avoids a successor that already has a quarter more than its preferred ones.
 The next run, on better hosts, had at most 38, about 300 elections a minute, and a write p99 of 126 ms.
 A stall above 120 ms still causes a takeover, which made under a tenth of the remaining elections. A server that has died looks the same, and a killed one needs a *shorter* timeout to meet its target.
+
+## Fewer moves that gain nothing
+
+At full size, on hosts that withheld a core from the median server, ten switchovers moved 3,432 leaderships before their fences. Single stalls moved about 1,300 more in five minutes.
+
+| cause | change | its own gain |
+| --- | --- | --- |
+| Three late ticks sufficed before a fence, and a quarter of the servers had them. | A server needs three more than its neighbors' median. | Simulator, four of five servers a little late: 0 moves instead of 6. Full size, on other hosts: 66 moves per switchover instead of 343. |
+| One late round trip was a suspicion, although its sender was running again. A suspicion of one tick then demoted the server. | Both need a repetition. | Simulator, 35 stalls of 120 ms on a server whose packets are 15 ms late: 0 moves instead of 7 to 17. |
+| A shed lost over a sixteenth of the markers, and the round waited for its timeout of 1 s. | It ends when all servers have responded. | Simulator: the switchover ends within 1.3 s with three seeds, and did with one. |
+| A failed last round left the pause window open for 500 ms, in which nothing was shed. A fence after the rounds' timeout had no window. | The next round closes it, and every fence opens it. | Not measured. |
+| Leaderships returned to a server that was late again. On the slice, such a transfer took up to 430 ms. | None returns to a server with two more late ticks than the leader. | Only in the simulator. |
+| A starved gateway kept its clients through the pause. | They leave during the rounds of markers. Their repeated writes [keep their place](backlog-order.md). | Only in the simulator. |
+
+**Most moves of `benchmarks/starved-servers` are its purpose.** Every 20 s, two other servers of the Active are starved, and each has 32 leaderships that leave and return.
+
+| tried | result |
+| --- | --- |
+| A tick that is 24 ms late counts twice | It sheds sooner: in about 1.8 s instead of 3, by calculation. One pair of runs had a write p99 of 108 ms with it and 158 without, on a host whose steal fell between them. A quiet run without it had 119. Not adopted: its further moves at full size are unmeasured. |
+| A takeover avoids a follower with 25% of late ticks | Dropped. In the simulator, that follower reports a reduced share only five ticks later, which has the same effect. |

@@ -115,7 +115,7 @@ Ten switchovers at the slice's load from 300 clients, on 18 cores. One run each;
 The activation includes the last slice, so it hardly changes. **The target of 200 ms is missed.** Switchovers away from the clients took 213 to 236 ms after the first. Those towards them took 247 to 313, of which 26 to 107 were in the generator,
 which gets the refusals of a whole round trip at once. In the first switchover, 240 of 361 ms were in the generator.
 
-With all changes, in [three alternating pairs of runs](../docs/performance.md#the-slice-on-one-machine), the median fell from 267-305 to 253-286 ms, and the worst wait did not improve.
+With all changes, in [three alternating pairs of runs](slice-runs.md#gateways-commit-against-the-release-on-one-machine), the median fell from 267-305 to 253-286 ms, and the worst wait did not improve.
 The first two switchovers still have an activation of 76 to 124 ms, against about 40 later, so the scratch pair does not warm everything.
 
 **The scratch pair stays.** Method profiles from an ahead-of-time cache would need a training run with the user's JVM options, and mirrored writes would not run the append or the response. Neither was tried.
