@@ -19,6 +19,19 @@ In the next full-size run, which had other changes too, the median client machin
 overloaded server, and the other 415 ms. With a switchover every 10 s, the loads kept 199,600 of 200,000 rows/s, and the link all of its rate.
 In the run after that, it was 1 of 10, with 395 ms, so a smaller second peak remains. A ramp that starts at the usual rate has not been tried.
 
+## The windows in the pause
+
+On starved hosts, the second peak was still the longest wait in three of five switchovers to the far cluster. Reading the code showed a further burst, inside the pause. Each new route resets a pipeline's
+limit, so at the fence every load and link sent its whole window to the target's leaders. They held those rows among the applications' writes, validated them after the promotion, and refused them.
+
+| change | why |
+| --- | --- |
+| During a switchover, a router sends one such write every 250 ms. | The leaders refuse all of them anyway. Sending none would depend on the push of the role record that ends the switchover. |
+| The ramp starts at half the usual rate, and reaches 1.5 times that after 1.6 s. | A starved server looks healthy as a Standby, and needs a second or two as an Active before it sheds load. |
+
+Neither was measured alone. In the next full-size run, the median client machine's longest wait followed the pause in 1 of 16 switchovers, with 625 ms behind one starved server that was passing on its leaderships.
+The loads had 187,600 of 200,000 rows/s, against 187,400 before, with a switchover every 10 s.
+
 ## Overload
 
 One server per cluster, with gateways forced on, on one or two cores of a machine whose other load moved the rates by a factor of two. Offered 1.2 to 2 times the maximum, a load kept 87 to 100% of its rate while

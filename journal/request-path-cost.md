@@ -53,7 +53,4 @@ The larger differences at full size, with one run each, are therefore mostly tho
 | writes whose longest stage was the generator's delay | 231,000 | 35,000 |
 | cores that the host withheld from a client machine | 0.73 | 0.23 |
 
-## Next
-
-- `ClientCore`, `PartitionWriter`, `BatonClient` and the generator still allocate about ten capturing lambdas per write.
-- A starved client machine still stalls its 100 clients for up to 770 ms. `bench` reports that apart, as `client_busy`.
+[The next entry](generator-cost.md) continues with the client machines.

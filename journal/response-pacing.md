@@ -65,7 +65,4 @@ A healthy gateway works off the backlog in about 80 ms, at 70% of a core instead
 It held its clients for 2.5 s, because a connection counted as silent only after a ping at 1 s and two more ticks. `SilenceMonitor` pings one of the Active's servers every 100 ms, and all once that
 one is late. Watching only connections with requests would not do: the client's spare is idle and cut off too, and would cost the same time again. The scenario's limit is 1 s again.
 
-## Next
-
-- Send the writes of a pause's first 100 ms through the spare gateway too. That would hide the slowest gateway, but add about 40% to the leaders' backlog. It needs a full-size comparison.
-- Shorten the clients' interval once a switchover's last round of markers has begun. It saves up to 10 ms, but gateways do not learn of that round.
+A later [trace](way-back.md) showed that most of that way back was the way there and the offsets of the clocks. It also has the designs that followed.

@@ -33,7 +33,17 @@ the generator on machines of its own.
 ## Single rows
 
 With two requests in flight per client and three servers, each request has its own packet in each direction. That costs [about 35 µs in the server and 25 in the client](socket-cost.md), and the row 13 more. So 16 cores
-carry about 220,000 rows/s at best. A gateway would put two requests in a packet and add a hop, which by calculation gains nothing; it was not measured. The target needs more requests in flight per client.
+carry about 220,000 rows/s at best. The target needs more requests in flight per client.
+
+**Gateways lost.** They could put a client's two requests into one packet, so `PathChoice.MAX_DIRECT_SERVER_COUNT = 0` ran alternately with `6cd3e2eb`, on 32 quiet cores with TLS. PostgreSQL did not run again.
+
+| 4,000 clients, 8,192 in flight; three runs | direct | through gateways |
+| --- | --- | --- |
+| rows/s | 183,300; 179,300; 201,000 | 104,600; 96,400; 110,600 |
+| µs per row: servers + generator | 63 + 44; 62 + 45; 55 + 41 | 63 + 60; 68 + 63; 61 + 57 |
+| p50, ms | 44; 45; 40 | 76; 84; 72 |
+
+The servers save nothing, and a closed loop pays for the batches' delay with its rate.
 
 ## On separate machines
 
