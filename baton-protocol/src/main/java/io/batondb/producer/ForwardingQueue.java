@@ -242,13 +242,6 @@ final class ForwardingQueue extends Operation {
     } else {
       write.refundCredits(router);
     }
-    if (response instanceof WriteResponse r && r.times() != null) {
-      int now = io.batondb.protocol.message.ServerTimes.now();
-      long nanos = router.getScheduler().getNanoTime();
-      r.times().stamps()[5] = now - (int) ((nanos - write.arrivalNanos) / 100_000);
-      r.times().stamps()[6] = now - (int) ((nanos - write.sentAtNanos) / 100_000);
-      r.times().stamps()[10] = write.attemptCount + (attemptNumber == write.attemptCount ? 0 : 100);
-    }
     removeWrite(write);
     backoff.reset();
     RemoteLease lease = attemptRoute.connection().getLease();

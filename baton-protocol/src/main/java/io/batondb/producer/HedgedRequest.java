@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The hedging state of a request. It is a superclass, so that it costs no allocation. */
 abstract class HedgedRequest {
   private @Nullable Route route;
-  long sentAtNanos;
+  private long sentAtNanos;
   private long hedgeDueNanos = Router.NO_DEADLINE;
   private long spentCredits;
   private int hedgeCount;

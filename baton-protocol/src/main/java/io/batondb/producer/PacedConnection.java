@@ -128,9 +128,6 @@ public class PacedConnection implements Connection {
       connection.close();
     } else {
       for (Message message : batch) {
-        if (message instanceof Envelope e && e.body() instanceof io.batondb.protocol.message.WriteResponse r && r.times() != null) {
-          r.times().stamp(2, 7);
-        }
         connection.send(message);
       }
     }

@@ -104,18 +104,7 @@ public final class WriteTracer {
     long nowNanos = scheduler.getNanoTime();
     long totalNanos = nowNanos - startNanos + dispatchNanos;
     InFlightWrite write = pipeline.getCompletingWrite();
-    String trace = null;
-    if (write.response != null && write.response.times() != null) {
-      ServerTimes t = write.response.times();
-      if (t.stamps()[0] == 1 || totalNanos > 300_000_000) {
-        trace = new StringBuilder().append("TRACE ").append(findServerName(write.waitRoute)).append(' ').append(t.leaderId()).append(' ').append(ServerTimes.now()).append(' ').append(totalNanos / 100_000).append(' ')
-            .append((nowNanos - write.waitStartNanos) / 100_000).append(' ').append(t.busyMicros() / 100).append(' ').append(t.heldMicros() / 100).append(' ')
-            .append((t.encodeMicros() + t.fsyncMicros() + t.quorumMicros() + t.applyMicros()) / 100).append(' ').append(java.util.Arrays.toString(t.stamps())).toString();
-        if (t.stamps()[0] == 1) {
-          System.err.println(trace);
-        }
-      }
-    }
+
     if (totalNanos < thresholdNanos) {
       return;
     }
@@ -132,9 +121,6 @@ public final class WriteTracer {
     stages.extendTo(totalNanos);
     stages.addTime(WriteStage.CLIENT_BUSY, null, dispatchNanos / 1000);
     stages.addRemainder(WriteStage.CLIENT_QUEUE, null);
-    if (trace != null) {
-      stages.times.add(new StageTime(WriteStage.APPLY, "trace", trace, 1));
-    }
     listener.accept(new SlowWrite(pipeline.getPartition(), error, stages.times));
   }
 

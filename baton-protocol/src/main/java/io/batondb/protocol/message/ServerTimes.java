@@ -17,20 +17,4 @@ public record ServerTimes(
     int applyMicros,
     int priorStallMicros,
     int followerId,
-    int leaderId,
-    int[] stamps) {
-  // 0 sampled, 1 created, 2 leader flush, 3 leader encode, 4 gateway decode, 5 gateway arrival,
-  // 6 gateway attempt, 7 gateway flush, 8 gateway encode, 9 client decode, 10 attempts
-  public ServerTimes(int a, int b, int c, int d, int e, int f, int g, int h, int i) {
-    this(a, b, c, d, e, f, g, h, i, new int[11]);
-  }
-
-  public static int now() {
-    var now = java.time.Instant.now();
-    return (int) (now.getEpochSecond() % 100_000) * 10_000 + now.getNano() / 100_000;
-  }
-
-  public void stamp(int first, int second) {
-    stamps[stamps[4] == 0 ? first : second] = now();
-  }
-}
+    int leaderId) {}

@@ -156,22 +156,9 @@ final class PartitionFormats {
         .writeInt(times.priorStallMicros())
         .writeInt(times.followerId())
         .writeInt(times.leaderId());
-    times.stamp(3, 8);
-    for (int stamp : times.stamps()) {
-      buffer.writeInt(stamp);
-    }
   }
 
   private static ServerTimes readServerTimes(ByteBuf buffer) {
-    ServerTimes times = readServerTimes0(buffer);
-    for (int index = 0; index < times.stamps().length; index++) {
-      times.stamps()[index] = buffer.readInt();
-    }
-    times.stamp(4, 9);
-    return times;
-  }
-
-  private static ServerTimes readServerTimes0(ByteBuf buffer) {
     return new ServerTimes(
         buffer.readInt(),
         buffer.readInt(),

@@ -121,12 +121,7 @@ public final class WriteTimer {
       metrics.getWriteWindow().recordLatency(totalNanos - priorStallNanos);
     }
     sampleDue = false;
-    boolean sampled = java.util.concurrent.ThreadLocalRandom.current().nextInt(2000) == 0;
-    ServerTimes times = totalNanos < MIN_REPORTED_NANOS && !sampled ? null : createTimes(priorStallNanos);
-    if (times != null) {
-      times.stamps()[0] = sampled ? 1 : 0;
-      times.stamps()[1] = ServerTimes.now();
-    }
+    ServerTimes times = totalNanos < MIN_REPORTED_NANOS ? null : createTimes(priorStallNanos);
     headOffset += SLOT_LENGTH;
     if (headOffset == tailOffset) {
       headOffset = 0;
