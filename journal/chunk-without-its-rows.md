@@ -29,6 +29,7 @@ None would protect the rows: `load` also allows the writes of an inbound link, w
 **Fix:** The tree, because only it refuses the part on arrival (`ChunkTree`).
 
 - Every hash in it has 8 bytes, so the cursors, digests and exports keep their formats. A forged part is a second preimage of 64 bits. A path adds 8 bytes per level to a request, and the leader omits it from the log.
+- For rows of 200 bytes in chunks of 1 MB, the loader needs 0.2 µs more per row, and the leader 0.17 with 16 partitions and 0.4 with 1,024. That is one microbenchmark, on a core with SHA instructions.
 - `LoadRecord#hashVersion` is absent in a load of an earlier release, which keeps its checksums, unchecked, and resumes (`DataFixtureTest`).
 - A record that is restored from cursors gets the current version. If an earlier release had opened that load, a resent chunk fails with `CHUNK_MISMATCH`. That takes a role store from before the load, restored after the upgrade.
 - A caller can still send one partition a part of another chunk. The digests then differ, and the load cannot complete.
