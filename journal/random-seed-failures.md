@@ -57,6 +57,9 @@ Each check was changed only as far as the cause requires.
 | 8100537, `86f0118` | A replayed delete is one version lower, and so equalled the lost delete before it. | `LossStatusCheck` accepts that pair. | none |
 | 8503256, `4f47a36` | A recovery revived a write's first attempt and lost its second. The stored row has the same value and a lower version, so the lost one is rightly `missing`. | `LoadOrderWorkload` accepts that for a write that was applied with two versions, after a revival. | none |
 | 955 and 676, `f309547` | The [costs of a stop without the role store](restart-without-role-store.md#what-it-costs). | Its next run may be superseded. The stop itself counted as a crash, until the product was fixed. | none |
+| 9302667, `f22f283` | A write that is applied again after a failover gives the same row another tag, so a condition with the lost tag fails. | `UpdateHistory` accepts that refusal for the row of a write that was retried across a loss. | none |
+| 9208874, `f22f283` | A probe opened a load with a clock that was 18 days ahead, and retried the refusal for a minute. | Beyond the servers' limit, it takes the true time. | none |
+| 9206003, `f22f283` | A disk from a period that a cluster's restore had erased was restored too, and reported its entries. The group had fetched the same records from the Standby, which that replica cannot prove. | Such a report counts as one that covers surviving rows. | none |
 | 9006272, `bda825a` | A load need not send again what the Standby has got in a snapshot. | `LossCheck` uses the reported positions there too. | none |
 | 9008344, `bda825a` | A revived entry forks the stream, and the cut then covers rows of the side that is kept. A duplicate gets such a row's receipt. | `AcknowledgementCheck` accepts a duplicate up to the last kept position, after a revival. | none |
 | 408, near `4cc225c` | A witness whose address the operator has moved cannot be asked. | `RestoredDiskCheck` omits it. | none |

@@ -171,6 +171,7 @@ public final class UpdateHistory {
       }
       latestInvocation = Math.max(latestInvocation, call.invokedAt);
       if (call.returnedAt < endTime
+          && !isRefusedForTagOfLostAttempt(call, calls, reports)
           && !hasExpectedOutcome(
               call,
               states.subList(index, countPossibleWrites(writes, call) + 1),
@@ -196,6 +197,30 @@ public final class UpdateHistory {
                     .formatted(read, states.get(countRequiredWrites(writes, read)))))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A write that is applied again after a failover gives the same row another tag. */
+  private boolean isRefusedForTagOfLostAttempt(
+      Call call, List<Call> calls, List<LossReport> reports) {
+    if (Objects.requireNonNull(call.result).applied()) {
+      return false;
+    }
+    Set<Object> taggedValues =
+        call.writes.stream()
+            .map(write -> rowsByTag.get(write.condition().tag()))
+            .filter(Objects::nonNull)
+            .flatMap(row -> row.values().stream())
+            .collect(Collectors.toSet());
+    return !taggedValues.isEmpty()
+        && calls.stream()
+            .filter(other -> other.result != null && other.invokedAt < call.invokedAt)
+            .filter(other ->
+                reports.stream()
+                    .map(LossReport::epoch)
+                    .anyMatch(
+                        epoch -> other.startEpoch < epoch && epoch <= other.getReceipt().epoch()))
+            .flatMap(other -> other.writes.stream())
+            .anyMatch(write -> taggedValues.containsAll(write.row().values()));
   }
 
   /**

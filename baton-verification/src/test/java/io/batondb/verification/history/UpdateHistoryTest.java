@@ -59,6 +59,15 @@ class UpdateHistoryTest {
   }
 
   @Test
+  void findsARefusalOfTheCurrentTag() {
+    history.recordTag("tag", createRow(0, "first", 5));
+    recordWrite(
+        Condition.ifUnchanged("tag"), createRow(0, "first", 5), List.of(createRow(0, "third", 7)));
+
+    assertViolation(Violation.Rule.CONDITION);
+  }
+
+  @Test
   void findsAWrongCurrentRow() {
     recordWrite(Condition.ifAbsent(), createRow(0, "second", 6), List.of(createRow(0, "third", 7)));
     assertViolation(Violation.Rule.CONDITION);

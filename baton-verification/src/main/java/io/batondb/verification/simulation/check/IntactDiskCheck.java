@@ -125,7 +125,9 @@ public final class IntactDiskCheck {
 
   /** The cut of {@code recover --allow-empty} has no time, and its report has no export. */
   private boolean isRequired(LossReport report, StreamRow row) {
-    return report.partitions().get(row.partition()).cutTimeMillis() != 0
+    LossReport.Range range = report.partitions().get(row.partition());
+    return range.cutTimeMillis() != 0
+        && !OverreportedLosses.isOverruledByRestore(pair, rows, range)
         && !pair.isDropped(row.row().tableId())
         && holdersByRow.getOrDefault(row.getReceipt(), Set.of()).stream()
             .anyMatch(holder ->

@@ -115,7 +115,8 @@ public final class LossCheck {
             .reduce(promotedAt, Math::max));
     if (suspensionEpochs.contains(report.epoch())) {
       report.partitions().stream()
-          .filter(LossReport.Range::isAffected)
+          .filter(range ->
+              range.isAffected() && !OverreportedLosses.isOverruledByRestore(pair, rows, range))
           .forEach(range -> causes.requireCause(report, range.partition()));
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));

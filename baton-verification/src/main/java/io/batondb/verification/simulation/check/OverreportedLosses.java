@@ -56,10 +56,32 @@ public final class OverreportedLosses {
     pair.addLossObserver(report -> {
       checkCopiedRows(report);
       checkKeptSide(report);
+      report.partitions().stream()
+          .filter(range -> isOverruledByRestore(pair, rows, range))
+          .forEach(range -> partitions.add(range.partition()));
       if (report.cluster().equals(pair.getRoles().getActive())) {
         repairLosses.put(report.epoch(), rows.getLostRows(report));
       }
     });
+  }
+
+  /**
+   * A disk from the period that a cluster's restore has erased returns with entries that its group
+   * lacks. It reports them, also if the group has fetched the same records from the Standby.
+   */
+  static boolean isOverruledByRestore(
+      SimulatedPair pair, CommittedRows rows, LossReport.Range range) {
+    return range.kept() != null
+        && range.kept().epoch() == null
+        && rows.getAllRows().stream()
+            .filter(row ->
+                row.partition() == range.partition()
+                    && row.row().position() > range.cutPosition()
+                    && row.row().position() <= range.knownPosition())
+            .anyMatch(row ->
+                pair.getClusters().stream()
+                    .flatMap(pair::streamRestores)
+                    .anyMatch(restore -> restore.hasErased(row.appliedAt())));
   }
 
   private static StoredRow toCopy(StoredRow row) {

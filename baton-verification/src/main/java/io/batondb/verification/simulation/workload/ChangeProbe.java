@@ -110,7 +110,7 @@ public final class ChangeProbe implements SideWorkload {
           case CANCEL_LOAD, COMPLETE_LOAD ->
               admin
                   .createTable(adminDestination)
-                  .thenCompose(_ -> admin.openLoad(LOAD_ID, admin.getTimeMicros()));
+                  .thenCompose(_ -> admin.openLoad(LOAD_ID, admin.getLoadTimeMicros()));
         };
     return lastStep;
   }
@@ -153,7 +153,7 @@ public final class ChangeProbe implements SideWorkload {
       case ADD_COLUMN -> new AdminRequest.AddColumn(admin.getTableId(), COLUMN);
       case OPEN_LOAD ->
           new AdminRequest.OpenLoad(
-              admin.getTableId(), LOAD_ID, admin.getTimeMicros() + LOAD_CLOCK_OFFSET_MICROS);
+              admin.getTableId(), LOAD_ID, admin.getLoadTimeMicros() + LOAD_CLOCK_OFFSET_MICROS);
       case CANCEL_LOAD -> new AdminRequest.CancelLoad(admin.getTableId(), LOAD_ID);
       case COMPLETE_LOAD -> new AdminRequest.CompleteLoad(admin.getTableId(), LOAD_ID, 0);
     };

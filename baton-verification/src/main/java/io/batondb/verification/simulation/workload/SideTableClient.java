@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.workload;
 
 import io.batondb.client.ClientCore;
 import io.batondb.client.ReadOptions;
+import io.batondb.core.common.TimeSource;
 import io.batondb.producer.Destination;
 import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.Router;
@@ -20,6 +21,7 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
@@ -206,6 +208,14 @@ public final class SideTableClient {
 
   public long getTimeMicros() {
     return process.getWallMicros();
+  }
+
+  /** A version beyond the limit is refused for longer than a simulation waits, so it has none. */
+  long getLoadTimeMicros() {
+    long trueMicros = Machine.getTrueMicros(process.getEvents());
+    return getTimeMicros() - trueMicros > TimeSource.MAX_CLOCK_SKEW_MICROS
+        ? trueMicros
+        : getTimeMicros();
   }
 
   long getEpoch() {
