@@ -60,9 +60,11 @@ class UpdateHistoryTest {
 
   @Test
   void findsARefusalOfTheCurrentTag() {
-    history.recordTag("tag", createRow(0, "first", 5));
+    history.recordTag("00000000000000aa", createRow(0, "first", 5));
     recordWrite(
-        Condition.ifUnchanged("tag"), createRow(0, "first", 5), List.of(createRow(0, "third", 7)));
+        Condition.ifUnchanged("00000000000000aa"),
+        createRow(0, "first", 5),
+        List.of(createRow(0, "third", 7)));
 
     assertViolation(Violation.Rule.CONDITION);
   }
