@@ -182,6 +182,10 @@ final class CompactionPlanner {
           planned &= job.addMerge(segment, new Merge(window, true, Compression.ZSTD));
         }
       }
+      // With thousands of segments, most windows are complete, and planning them would dominate.
+      if (window.size() == 1) {
+        continue;
+      }
       Merge merge =
           segment.small
               ? policy.findSmallMerge(window, segment.retention, catalog.getSegments().size())
