@@ -29,6 +29,8 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 9005077, `bda825a` | A partition of the Standby stayed unreadable. | Its leader was damaged, and the only intact voter was on a draining server. A leadership moved only within the placement. | A damaged leader passes it to any intact voter. | `DamageScenarioTest#damagedLeaderIsRepaired*` |
 | 9013501, `bda825a` | A replay ended with a `NullPointerException`. | A new epoch replaced a skip, which is never hedged, with a read of the cursor, while the skip was in flight. Its response then recorded the latency of a hedgeable attempt. | Only an attempt that has started a hedge delay has a latency. | `HedgingTest#requestThatANewView*` |
 | 9014067, `bda825a` | A final report claimed an exact end, and its cut covered an erased write. | Restored disks had lost their witness to a discard. A failover came before the report, and only an owner suspended its stream for that. So the seal took the erased write's position. | An Offline cluster suspends it too. | `DiscardedWitnessScenarioTest#promotionOfTheDiscarded*` |
+| 9210986, `f22f283` | Restored disks lost writes without a report, and reused their positions. | During their wait, `recover` emptied the Standby's partition, whose report then confirmed them. Only a discard counted as the loss of the witness. | An empty stream of a recovered group counts too. | `DiscardedWitnessScenarioTest#recoveryThatEmpties*` |
+| 9211732, `f22f283` | Two replicas differed at a checkpoint. | A replica that a recovery had replaced still served an old checkpoint, at a position that the new group had used again. | A replica that has left its group serves none. | `RecoveryScenarioTest#replacedReplicaServes*` |
 | 126, with all features | A recovery never ended. | Its empty seed was on a draining server, and the balancer moved it before the replica existed. A partition without joining servers counted as one that shrinks. | The placement of a partition under recovery stays. | `RecoveryScenarioTest#drainDoesNotMove*` |
 | 1052, with all features | A backup never continued after a gap. | Wrong clocks moved the leadership every 10 s, and each one began the wait for the other cluster's leader again. | The server keeps the start of that wait. | `BackupScenarioTest#backupContinuesAfterAGap*` |
 | 197 and 265, with all features | A consumer got `UNAVAILABLE` until the test ended. | Its cursor was far beyond a stream that `recover --allow-empty` had emptied, which looked like a replica that is behind. | A later record that still precedes the cursor gives `CONFLICT`. | `ChangeFeedScenarioTest#cursorBeyond*` |
@@ -94,6 +96,7 @@ Every sweep used seeds that no earlier one had. A count with a tilde is that of 
 | `4f47a36` | 2,000, and a part of the next 2,000 | 1 | | |
 | `56145a1` | 3,000 | 0 | | |
 | `bda825a` | 15,000 | 5 | 5,000 | 0 |
+| `f22f283` | 12,000 | 4 | 3,000 | 1 |
 
 The goal of 20,000 passing seeds on one commit was not reached: the machine ran 2 to 10 seeds per second, and the protocol kept changing. The rate with accidents was 2 in 5,000 at the last complete sweep, and
 nearly every failure had a cause of its own, so more seeds will find more. The sweeps from `3f07856` on failed 8 of about 20,000, each with its own cause, and half of them in the product.

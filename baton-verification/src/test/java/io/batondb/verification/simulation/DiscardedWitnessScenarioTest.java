@@ -106,6 +106,25 @@ class DiscardedWitnessScenarioTest {
     simulation.finishAndVerify();
   }
 
+  @SeededTest
+  void recoveryThatEmptiesTheWitnessDuringTheWaitIsReported(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    ClusterBackup backup = ForkScenarioTest.createBackup(simulation, EAST);
+    List<Receipt> erased = Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    backup.restoreCopies();
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    RecoveryScenarioTest.eraseDisks(simulation, WEST, 3);
+
+    assertThat(RecoveryScenarioTest.requestRecovery(simulation, WEST).started()).isTrue();
+    Scenario.writeToEveryPartition(simulation);
+
+    assertThat(erased).allMatch(receipt -> RecoveryScenarioTest.isLost(simulation, receipt));
+    simulation.finishAndVerify();
+  }
+
   /** See journal/false-report-after-discard.md. */
   @SeededTest
   void serverThatHasMissedTheConfirmationReportsNoLoss(long seed) {

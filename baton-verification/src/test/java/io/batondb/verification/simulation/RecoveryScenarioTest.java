@@ -9,14 +9,20 @@ import io.batondb.client.WriteResult;
 import io.batondb.core.common.LeaseGrant;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowRange;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
@@ -30,6 +36,7 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.simulation.workload.SideTableClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -161,6 +168,38 @@ class RecoveryScenarioTest {
     LossReport.Range range = cluster.getStoredLossReport(2).partitions().getFirst();
     assertThat(results).allMatch(result -> result.receipt().position() > range.cutPosition());
     assertThat(range.knownPosition()).isGreaterThanOrEqualTo(range.cutPosition() + 50);
+  }
+
+  /** The new group may have another checkpoint at the same position. */
+  @SeededTest
+  void replacedReplicaServesNoCheckpoint(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    var client = new SideTableClient(simulation.getDeployment(), pair, EAST);
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+    Receipt checkpoint =
+        simulation
+            .awaitResult(
+                client.callServer(
+                    Destination.OWNER_LEADER, new CheckpointRequest(0, 1), WriteResponse.class))
+            .receipt();
+    simulation.runFor(Duration.ofSeconds(1));
+    eraseDisks(simulation, EAST, 2);
+    assertThat(requestRecovery(simulation, EAST).started()).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    var response = new CompletableFuture<Message>();
+    client
+        .getRouter()
+        .send(
+            new Destination.Server(pair.getServers(EAST).getLast().getInfo().id()),
+            new CheckpointRead(
+                0, checkpoint.position(), client.getTableId(), RowRange.ALL, 1, false, false),
+            response::complete);
+
+    assertThat(simulation.awaitResult(response))
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.message()).contains("is being replaced"));
   }
 
   /** The server of an empty seed creates that replica only while the placement lists it. */

@@ -15,6 +15,7 @@ import io.batondb.protocol.schema.RowPage;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -28,14 +29,16 @@ public final class CheckpointSnapshots {
 
   private final ShardContext context;
   private final AppliedLog log;
+  private final BooleanSupplier hasLeftGroup;
   private final NavigableMap<Long, OpenSnapshot> snapshotsByPosition = new TreeMap<>();
   private int pendingReadCount;
 
   private record OpenSnapshot(RowStore.Snapshot rows, Horizons horizons, long usedAtNanos) {}
 
-  public CheckpointSnapshots(ShardContext context, AppliedLog log) {
+  public CheckpointSnapshots(ShardContext context, AppliedLog log, BooleanSupplier hasLeftGroup) {
     this.context = context;
     this.log = log;
+    this.hasLeftGroup = hasLeftGroup;
   }
 
   public void openSnapshot(long position) {
@@ -70,6 +73,13 @@ public final class CheckpointSnapshots {
     RowQuery query =
         ReadPath.createQuery(
             context.getView(), request.tableId(), request.range(), request.limit(), true);
+    if (hasLeftGroup.getAsBoolean()) {
+      // The new group may have another checkpoint at the same position.
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the replica of partition=%d on server=%s is being replaced"
+              .formatted(log.getPartition(), context.self().name()));
+    }
     OpenSnapshot snapshot = snapshotsByPosition.get(request.position());
     if (snapshot == null) {
       long position = log.getHead().position();

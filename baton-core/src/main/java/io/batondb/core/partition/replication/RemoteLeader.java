@@ -5,6 +5,7 @@ import io.batondb.core.message.StreamPoint;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.raft.Incarnations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +51,8 @@ public final class RemoteLeader {
     if (restart.isOutdated(next.echo())) {
       return false;
     }
-    String peer = context.getView().getRoles().getPeer(context.getCluster());
     restart.recordReport(
-        next.applied().position() == 0
-            && peer != null
-            && context.getView().getTopology().getGeneration(peer) > 1,
+        next.applied().position() == 0 && hasDiscardedData(next),
         witnessed.isAfter(log.getHead().role().epoch(), log.getHead().position()));
     if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
       return false;
@@ -64,6 +62,14 @@ public final class RemoteLeader {
     serverId = fromServerId;
     heardAtNanos = context.getNanoTime();
     return true;
+  }
+
+  /** A discard empties the other cluster, and so does a recovery without a survivor. */
+  private boolean hasDiscardedData(PeerMessage.StreamProgress report) {
+    String peer = context.getView().getRoles().getPeer(context.getCluster());
+    return peer != null
+        && (context.getView().getTopology().getGeneration(peer) > 1
+            || (report.tailPosition() == 0 && Incarnations.getIncarnation(report.term()) > 0));
   }
 
   /** Returns the position that the other cluster last reported as applied, or null. */

@@ -87,7 +87,7 @@ public final class Replica implements PendingCheckpoint.Source {
     trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log, this::requestFlush);
 
-    checkpoints = new CheckpointSnapshots(context, log);
+    checkpoints = new CheckpointSnapshots(context, log, raft::hasLeftGroup);
     remoteLeader = new RemoteLeader(context, log);
     feed = new ReplicaFeed(context, log, remoteLeader);
     futureTime = new FutureTimeMark(context, log, remoteLeader);
