@@ -31,3 +31,17 @@ Milliseconds from the launcher's start until the server listens, with 3 GiB of h
 The two fast runs of `AlwaysPreTouch` probably got pages that the previous run had just freed. With `HeapPopulator`, the whole heap was resident 8 s later in each run.
 It was not measured with a real power loss. The class data archive would save another 0.7 s, but was not adopted: a JVM writes it at its exit, which would delay a rolling restart, and
 a release's directory may be read-only. It needs a training run at installation.
+
+## The start still waited
+
+That conclusion was wrong for untouched memory, which is the case that matters. Each `madvise` holds the process's `mmap` lock while the host faults 2 MiB in, and a start makes thousands of
+`mmap` and `mprotect` calls. With several threads calling without a pause, the start ended only when the whole heap was resident. It showed as a [restart](restart-storm.md#on-separate-machines) that took 10 to 14 s
+to listen, after a run that had not touched its heap. One thread now pauses for three times as long as each call took.
+
+| seconds until the server listens, with 8 GiB that the host had taken back; in turns, on four cores of a busy machine | |
+| --- | --- |
+| two threads without pauses | 15.0, 17.2, 15.1 |
+| **one thread with pauses**; the heap is resident after 50 s | 3.1, 3.3, 2.4 |
+| no populating | 2.7, 2.2, 2.4 |
+
+Touching the pages with an atomic add would avoid the lock, but a mapping that has gone meanwhile would crash the process. It was not tried. The class data archive [now exists](restart-storm.md#changes).

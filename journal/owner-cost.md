@@ -48,6 +48,31 @@ At full size, one run each on different machines. The later ones also have the g
 
 The hosts of the first run were worse, so part of each gain is theirs. At four times the load, the owners of `f3095470` took 0.73 and 0.34 cores, and the generators did not keep up.
 
+## The poll cycle
+
+The profile stayed flat, and waits for memory: each wake-up runs cold code. So the length of the owner's poll cycle was switched every 2 s inside one run, which makes a busy machine's noise equal for all
+variants. That was with 5 + 5 servers, 64 partitions and TLS on four cores, for about a minute. The figures are per server.
+
+| cycle on the Standby, at 5,000 writes/s | owner, ms/s | wake-ups/s | log writer, ms/s |
+| --- | --- | --- | --- |
+| 4 ms, or none below 10% (before) | 80 | 392 | 15 |
+| 10 ms | 72 | 191 | 13 |
+| 25 ms, which any task ends after 4 | 67 | 250 | 12 |
+| 25 ms | **58** | 118 | 10 |
+
+The Standby now sleeps for 20 ms. Stream records, the log's callbacks and polls wait for the cycle. Other requests and tasks end it after 4 ms, so stale reads, copies and backups keep their speed.
+A switchover or a dry run ends the long cycle. By calculation, the reported lag rises by about 45 ms, but a failover loses no more, because the records have arrived.
+At full size, with [shared connections](shared-connections.md), the Standby's owner took **0.16 cores instead of 0.24 to 0.26**, and the median lag was 272 ms instead of 285. The Active's took 0.41. Those are single runs on different hosts.
+
+| cycle on the Active, at 8,000 writes/s and a fixed interval of 12 ms | owner, ms/s | wake-ups/s | log writer, ms/s |
+| --- | --- | --- | --- |
+| **1.5 ms (kept)** | 128 | 762 | 33 |
+| 3 ms | 115 | 448 | 30 |
+| 4 ms | 109 | 369 | 28 |
+| 6 ms | 107 | 332 | 26 |
+
+3 ms would save a tenth, and add about 2 ms to each commit by calculation. A saturated owner does not sleep, so a starved server would gain nothing. `OwnerPacer.getCycleNanos` sets it.
+
 ## What stands in the way
 
 **The targets are missed.** The runs at the full load and at twice that fit this model of the Active's owner, which is an estimate: 0.07 cores for timers, 0.18 for the rows, and 2.5 ms for each of 77 rounds a second.
@@ -57,10 +82,11 @@ So 0.30 needs about 20 rounds a second, which adds 18 ms to every write. A starv
 | --- | --- |
 | Appends to the third replica less often | It saves a third of a round, as a 50% longer interval does for 3 ms. But a commit would wait for one chosen follower instead of the faster of two, and several hosts are always starved. |
 | Applying followers' rows on another thread | Decoding and the write buffer can move, which is about 7% of the Active's samples and 13% of the Standby's. The cursors cannot: checkpoints, reads and a takeover use them. The total CPU would rise. |
-| One Raft connection per pair of servers, for both directions | Each message now causes a bare TCP acknowledgement, about 4,000 of the Active's packets a second and 5% of the Standby's samples. A dialed connection has no caller and no `Hello`, so the checks of a peer's identity would need a second path. This is the best next step where packets are expensive. |
 | `TCP_QUICKACK` off | A small congestion window would stall a commit for 40 ms. |
 | Heartbeats to distant servers every 400 ms | An estimated 0.01 cores, for half the margin of the liveness timeout. |
 | One message for the heartbeats or acknowledgements of all groups | They already share a packet, and encoding them has under 2%. |
+
+**Next:** status reports are still 3% of the Active's samples and 5% of the Standby's, and ticks 5% and 8%, because both visit every replica. Applying is 20%, mostly cache misses.
 
 ## Look-ups
 

@@ -15,7 +15,7 @@ PostgreSQL did not run again. Its [earlier rates](../docs/peers.md) were 31,000 
 
 ## The restart
 
-`benchmarks/main-job restart` has the same steps as these runs, but has not run itself. On `6dbdb335`:
+On `6dbdb335`:
 
 | s after the kill | |
 | --- | --- |
@@ -27,8 +27,47 @@ PostgreSQL did not run again. Its [earlier rates](../docs/peers.md) were 31,000 
 The servers' connections to each other probably wait behind the 4,000 clients that dial the same port. In a profile with 400 clients, a cold server spent about 3 ms on each, three fifths of it on the I/O loops.
 A priority in the handshake pool alone would therefore not do. Until the first election, the compilers took about half of the CPU.
 
-**Next:** recognize a server's connection before its handshake, by ALPN for example, and leave the clients' sockets unread until the replicas have leaders. By this table that saves up to 5 s. The target also needs
-the generator on machines of its own.
+## On separate machines
+
+**Question:** with the generator on machines of its own, which step of the restart takes the time, and what does each change save?
+
+Three Active servers of 6 cores had the slice's load on all three paths, with TLS and default settings. Four machines ran 1,000 clients each, all with one certificate. No write was lost and no read was wrong.
+
+| seconds after the kill, in the order of the runs | the servers listen | first election | longest wait |
+| --- | --- | --- | --- |
+| new | 3.7 to 4.5 | 6.3 | **11.7** |
+| new, without populating the heap | 3.0 to 5.4 | 6.9 | 12.8 |
+| new, without the class archive, and on the memory that the last run had left untouched | 8.2 to 14.1 | 13.2 | 19.3 |
+| `bda825a6` | 3.6 to 5.4 | 12.2 | 19.5 |
+| `bda825a6` | 4.6 to 8.4 | 10.3 | 15.5 |
+| new | 3.1 to 5.4 | 6.7 | **13.3** |
+| new; a wrong profiler option kept one server from starting | 4.6 to 5.1 | 9.1 | 15.8 |
+
+No write failed in these runs. **The target of 8 s is missed.** The third run found that [populating the heap blocked the start](jvm-options.md#the-start-still-waited), which was fixed after these runs.
+`benchmarks/main-job restart 25` runs the scenario on one machine, and prints failed and lost writes apart. It has run only at a small load.
+
+## Changes
+
+| change | its own effect |
+| --- | --- |
+| A queue starts servers' handshakes first, on the I/O loops. A server names itself by ALPN. | **It lost**, in one run each on an earlier set of machines: 24.0 s, with a profiler, against 18.9. The first clients' requests filled the loops' iterations, so the others' handshakes came later, and servers still replaced their connections. In that set, a loader of another commit than its servers failed a load. |
+| Handshakes run on loops of their own (`Acceptor`), without the hops to a pool, and with that queue. | From the last server's start to the first election: 1.3 to 1.8 s in the first, second and sixth run, against 1.9 and 6.8. Not separated from the next change. |
+| A starting server answers only 256 subscriptions until its replicas have leaders (`SubscriptionGate`). | Before, the slowest writes spent 3.5 to 5 s being refused by relays, and about 5 s in the generator, which sent its backlog to whichever server answered first. Now none of the first, and 0.6 s of the second, with 6 cores per generator instead of 4. |
+| A class data archive, which a second JVM writes after 10 minutes | Until the server listens, on a busy machine: 2.5, 2.2 and 2.5 s without, and 1.5, 1.4 and 1.3 with. In a second series with the launcher: 3.1, 3.9 and 2.9 against 4.6, 2.2 and 2.4. Recording the classes costs nothing. |
+| No certificate compression, which is Netty's default | 5 to 8% of the handshake threads' samples |
+
+| not built | why |
+| --- | --- |
+| The JDK's AOT cache, with method profiles | It needs a training run, and started no faster than the archive: 1.3, 1.4 and 1.5 s. |
+| Session tickets that survive a restart | They would flatter the benchmark. An application's connection is usually older than a ticket's lifetime. |
+| X25519 without ML-KEM | About a fifth of the handshake's computation, for the protection of recorded traffic. The signatures are ECDSA already. |
+
+## What stands in the way
+
+1. **6.3 to 6.9 s pass before the first election:** 1 s of waiting, 2 to 4 for the JVM and the log's recovery, 0.6 for the role store, and 2 to 3 for the disk check and the elections, all in cold code.
+2. **The backlog then takes 5 to 6 s.** The slowest writes spent 2.5 to 5.3 s in the sockets, while cold servers replayed their logs and read 300,000 requests. Clients could send their oldest writes first, with a small window.
+
+Clients with certificates of their own also cost a signature check each, which the JDK caches for a shared one. That was not measured.
 
 ## Single rows
 
@@ -45,6 +84,3 @@ carry about 220,000 rows/s at best. The target needs more requests in flight per
 
 The servers save nothing, and a closed loop pays for the batches' delay with its rate.
 
-## On separate machines
-
-**Question:** with the generator on machines of its own, which step of the restart takes the time, and what do the handshake queue and a class archive each save?

@@ -15,3 +15,14 @@ Two servers share one RAFT and one CONTROL connection. The lower id dials and of
 | Sharing STREAM and the documents' connection too | Their data flows in one direction. |
 
 A change of connection can reorder messages, as a reconnect always could. Both ends detect a stall, because the peer's own messages now hide one of the other direction from the dialer.
+
+## Gain
+
+| bare acknowledgements per data segment, 3 + 3 servers | before, by the kernel's rule | measured with `ss` |
+| --- | --- | --- |
+| RAFT on the Active; on the Standby | 1 | 0.3; 0.4 to 0.5 |
+| CONTROL between neighbors, with a probe every 50 ms | 1 | 0.4 to 0.6 |
+| CONTROL between the clusters, with a heartbeat every 200 ms | 1 | 0.7 to 1.1 |
+
+An acknowledgement waits 40 ms for a message, so distant servers gain little. At full size, the median Standby server's packets fell from 6,700 to 4,300 a second, together with [its longer cycle](owner-cost.md#the-poll-cycle).
+The Active's did not fall: 34,700, against 32,000 and 33,700 in earlier runs on other hosts. Most of them belong to gateways, which changed too. **The CPU gain of this change alone was not measured.**

@@ -10,14 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the page faults of the reserved heap on background threads while the server starts. {@code
+ * Takes the page faults of the reserved heap on a background thread while the server starts. {@code
  * -XX:+AlwaysPreTouch} takes them before {@code main}, which delays a restart by about a second for
  * each GiB. See journal/jvm-options.md.
  */
@@ -41,6 +40,12 @@ final class HeapPopulator {
   /** One huge page, because a call delays every {@code mmap} of the process. */
   static final long CHUNK_BYTES = 2 << 20;
 
+  /**
+   * Untouched memory of a virtual machine takes milliseconds per chunk. Without pauses, the
+   * thousands of {@code mmap} calls of a start would last until the whole heap is resident.
+   */
+  private static final int PAUSE_NANOS_PER_CALL_NANO = 3;
+
   record AddressRange(long address, long byteCount) {}
 
   private HeapPopulator() {}
@@ -55,23 +60,20 @@ final class HeapPopulator {
     return Arrays.compare(numbers, MIN_LINUX_VERSION) >= 0;
   }
 
-  /** Starts the threads. Call it before the process allocates large native buffers. */
+  /** Starts the thread. Call it before the process allocates large native buffers. */
   static void startIfEnabled() {
     if (!Boolean.getBoolean(ENABLED_PROPERTY)) {
       return;
     }
-    Runtime runtime = Runtime.getRuntime();
-    Queue<AddressRange> chunks;
+    List<AddressRange> chunks;
     try {
       List<String> mappings = Files.readAllLines(Path.of("/proc/self/maps"));
-      chunks = new ConcurrentLinkedQueue<>(splitHeap(mappings, runtime.totalMemory()));
+      chunks = splitHeap(mappings, Runtime.getRuntime().totalMemory());
     } catch (IOException e) {
       logFailure(e.toString());
       return;
     }
-    for (int index = 0; index < Math.max(1, runtime.availableProcessors() / 2); index++) {
-      Thread.ofPlatform().name("populate-heap").daemon().start(() -> populateChunks(chunks));
-    }
+    Thread.ofPlatform().name("populate-heap").daemon().start(() -> populateChunks(chunks));
   }
 
   /** Returns the heap's chunks from the highest address down, in which order G1 allocates eden. */
@@ -92,7 +94,7 @@ final class HeapPopulator {
     return chunks.reversed();
   }
 
-  private static void populateChunks(Queue<AddressRange> chunks) {
+  private static void populateChunks(List<AddressRange> chunks) {
     Linker linker = Linker.nativeLinker();
     MethodHandle madvise =
         linker.downcallHandle(
@@ -102,7 +104,8 @@ final class HeapPopulator {
                 ValueLayout.JAVA_LONG,
                 ValueLayout.JAVA_LONG,
                 ValueLayout.JAVA_INT));
-    for (AddressRange chunk; (chunk = chunks.poll()) != null; ) {
+    for (AddressRange chunk : chunks) {
+      long startNanos = System.nanoTime();
       int result;
       try {
         result = (int) madvise.invokeExact(chunk.address(), chunk.byteCount(), MADV_POPULATE_WRITE);
@@ -110,9 +113,10 @@ final class HeapPopulator {
         throw new IllegalStateException("cannot call madvise", e);
       }
       if (result != 0) {
-        chunks.clear();
         logFailure("madvise failed for " + chunk);
+        return;
       }
+      LockSupport.parkNanos(PAUSE_NANOS_PER_CALL_NANO * (System.nanoTime() - startNanos));
     }
   }
 
