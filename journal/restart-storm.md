@@ -51,7 +51,7 @@ No write failed in these runs. **The target of 8 s is missed.** The third run fo
 | change | its own effect |
 | --- | --- |
 | A queue starts servers' handshakes first, on the I/O loops. A server names itself by ALPN. | **It lost**, in one run each on an earlier set of machines: 24.0 s, with a profiler, against 18.9. The first clients' requests filled the loops' iterations, so the others' handshakes came later, and servers still replaced their connections. In that set, a loader of another commit than its servers failed a load. |
-| Handshakes run on loops of their own (`Acceptor`), without the hops to a pool, and with that queue. | From the last server's start to the first election: 1.3 to 1.8 s in the first, second and sixth run, against 1.9 and 6.8. Not separated from the next change. |
+| Handshakes run on loops of their own (`Acceptor`), without the hops to a pool, and with that queue. | From the last server's start to the first election: 1.2 to 1.8 s in the first, second and sixth run, against 6.9 and 1.9. Not separated from the next change. |
 | A starting server answers only 256 subscriptions until its replicas have leaders (`SubscriptionGate`). | Before, the slowest writes spent 3.5 to 5 s being refused by relays, and about 5 s in the generator, which sent its backlog to whichever server answered first. Now none of the first, and 0.6 s of the second, with 6 cores per generator instead of 4. |
 | A class data archive, which a second JVM writes after 10 minutes | Until the server listens, on a busy machine: 2.5, 2.2 and 2.5 s without, and 1.5, 1.4 and 1.3 with. In a second series with the launcher: 3.1, 3.9 and 2.9 against 4.6, 2.2 and 2.4. Recording the classes costs nothing. |
 | No certificate compression, which is Netty's default | 5 to 8% of the handshake threads' samples |
