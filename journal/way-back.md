@@ -19,7 +19,7 @@ java -XX:+UseShenandoahGC -Xms3g -cp 'RELEASE/lib/*' benchmarks/GatewayModel.jav
 | p50 above its floor, ms | 32.4; 30.8; 32.2 | 30.3; 30.7; 30.5 |
 | gateway thread, µs per write | 17.8; 13.6; 16.6 | 17.7; 17.1; 16.2 |
 
-The second column flushed the held writes' answers at once, which was taken back below. The gateway thread got no measurably cheaper; about 60% of it is sockets and TLS.
+The second column flushed the held writes' answers at once, which was taken back below. Two runs after that had 25 and 30. The gateway thread got no measurably cheaper; about 60% of it is sockets and TLS.
 
 ## The trace
 
