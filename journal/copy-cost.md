@@ -63,6 +63,9 @@ The void latencies followed one server's stolen cores, with and without copies: 
 Between the clusters, a sender had one connection, and 40 MB/s fits Linux's send buffer of 4 MiB at 70 ms. A larger buffer was not tried. The last copies were last because a sender has two slots. The rejoin ended 2 s after the last byte,
 [because relays now run meanwhile](resumed-copies.md). The killed receiver kept 48 to 80% of five copies, and 13.99 GB crossed the link for 13.97.
 
+The first growth stopped when a rejoin began, because `Balancer` waited for every role change. A rejoin of 30 TB takes 13 hours, in which a dead server of the only cluster with data
+would not have been rebuilt. The Active now goes on moving replicas.
+
 ### The closing run
 
 The second pair ran `bench --ttl 60s` with 90,000 client, 30,000 bulk and 15,000 inbound rows and 9,000 look-ups a second, beside 6.5 GB of other rows per server. One Active server was killed, and its disk deleted.
@@ -90,4 +93,4 @@ It now also watches the row store's look-ups. Its constants stay: it slowed the 
 - A server that has received copies since its start has no baseline, although growth loads it most. A pause of all copies at agreed times would give every server a fresh one.
 - A rebuild with three zones makes 16 further moves, and has only 12 senders. The planner could gain more there than the transfer.
 - A listing waits for a flush of the whole write buffer: a median of 0.1 to 1.8 s, and up to 6.
-- A growth stopped when a rejoin began, and had not continued after two minutes. Whether it should was not examined.
+- The rejoining cluster moves no replica, and the Active changes no grantor, until a rejoin ends.

@@ -139,6 +139,22 @@ class RunCopyScenarioTest extends RunCopyTestBase {
   }
 
   @SeededTest
+  void activeMovesAReplicaWhileARejoinIsCopying(long seed) {
+    startSimulation(seed, 4, 1);
+    Scheduler.Cancellable outage = Scenario.blockStream(simulation);
+    CompletableFuture<RoleChange> rejoin = startDiscard();
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedServer drained = getReplicas(EAST).getLast();
+
+    simulation.awaitResult(simulation.getOperator().drainServer(drained.toString()));
+    simulation.runUntil("the replica had moved", () -> drained.findRows(0) == null);
+
+    assertThat(rejoin).isNotDone();
+    outage.cancel();
+    finishRejoin(rejoin);
+  }
+
+  @SeededTest
   void copyThatDoesNotFitSendsNoRun(long seed) {
     startSimulation(seed, 3, 1);
     SimulatedServer replaced = getReplicas(EAST).getLast();

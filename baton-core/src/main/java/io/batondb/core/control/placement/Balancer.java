@@ -14,6 +14,7 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Changes its cluster's placement and grantors, on the controller, while no role change is in
- * progress.
+ * progress. The Active also changes its placement during a rejoin.
  */
 public final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -55,7 +56,7 @@ public final class Balancer {
   public void advance() {
     RoleRecord roles = context.metadata().getRoles();
     if (running
-        || roles.transition() != null
+        || isHeldByRoleChange(roles)
         || !context.election().isController()
         || !mandate.checkMandate()) {
       return;
@@ -76,7 +77,7 @@ public final class Balancer {
         .removeIf(millis -> context.getMonotonicMillis() - millis > FULL_SERVER_MILLIS);
     List<Object> inputs =
         List.of(topology.version(), usableIds, vacatedIds, fullAtMillisByServerId.size());
-    if (!grantors.equals(roles.grantors())) {
+    if (roles.transition() == null && !grantors.equals(roles.grantors())) {
       // With an old topology, a server that has been removed could become a grantor.
       commit(
           Documents.ROLES,
@@ -98,6 +99,14 @@ public final class Balancer {
                 : inputs;
       });
     }
+  }
+
+  /** A rejoin can copy for many hours, during which the Active has the only replicas. */
+  private boolean isHeldByRoleChange(RoleRecord roles) {
+    Transition transition = roles.transition();
+    return transition != null
+        && !(transition.kind() == Transition.Kind.REJOIN
+            && roles.getOwner().equals(context.getCluster()));
   }
 
   private void recordFullServers(Topology topology, PairStatus status) {
