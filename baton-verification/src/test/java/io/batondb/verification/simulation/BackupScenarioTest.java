@@ -308,6 +308,10 @@ final class BackupScenarioTest extends BackupFixture {
         "the time was in the future",
         () -> getTimeMillis() > startMillis + Duration.ofHours(1).toMillis());
     simulation.awaitResult(client.writeRow(new SideTableClient.Mutation(0, "future")));
+    // The catalog keeps this time from the future until its next change.
+    simulation.awaitResult(
+        new SideTableClient(simulation.getDeployment(), simulation.getPair(), "future")
+            .createTable(Destination.ANY_SERVER));
     simulation.runFor(Duration.ofSeconds(6));
     long gapMillis = client.getTimeMicros() / 1000;
     setClockOffsets(Duration.ZERO);

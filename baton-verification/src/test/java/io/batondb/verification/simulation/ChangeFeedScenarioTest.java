@@ -263,6 +263,25 @@ final class ChangeFeedScenarioTest {
   void cursorBeyondAnEmptiedStreamGetsAnErrorAtOnce(long seed) {
     startSimulation(seed, DeploymentSettings.DEFAULT, DAY);
     simulation.runFor(Duration.ofSeconds(20));
+    String cursor = emptyStreamsAfterLatestCursor();
+
+    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
+        .hasMessageContaining("is not in the stream");
+  }
+
+  @SeededTest
+  void firstCursorGetsAnErrorAfterAnEmptiedStreamHasGrownPastIt(long seed) {
+    startSimulation(seed, DeploymentSettings.DEFAULT, DAY);
+    String cursor = emptyStreamsAfterLatestCursor();
+    writing = true;
+    writeNextRow();
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
+        .hasMessageContaining("is not in the stream");
+  }
+
+  private String emptyStreamsAfterLatestCursor() {
     stopWrites();
     String cursor =
         readPage(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.LATEST)).getCursor();
@@ -280,9 +299,7 @@ final class ChangeFeedScenarioTest {
             .recoverPartitions(
                 new AdminRequest.RecoverPartitions(EAST, List.of(), null, true, true, true)));
     Scenario.writeToEveryPartition(simulation);
-
-    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
-        .hasMessageContaining("is not in the stream");
+    return cursor;
   }
 
   @SeededTest

@@ -1,5 +1,6 @@
 package io.batondb.core.partition.backup;
 
+import io.batondb.core.common.TimeSource;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.backup.BackupObject.Base;
@@ -70,10 +71,7 @@ final class BaseCopy {
     point = log.getHead().getPoint();
     // A Standby that lags has removed the rows of tables that still existed at the time of its
     // head.
-    timeMillis =
-        Math.max(
-            log.getHead().timeMillis(),
-            Objects.requireNonNull(context.getView().getCatalog().backup()).catalogTimeMillis());
+    timeMillis = Math.max(log.getHead().timeMillis(), selectCatalogTime(context));
     id = context.scheduler().getRandom().nextLong();
     snapshot = context.rowStore().openSnapshot(log.getKeyspaces().getLive());
     horizons = log.getCopyHorizons();
@@ -85,6 +83,16 @@ final class BaseCopy {
                     tableId ->
                         LostRow.isExportTable(tableId) || context.getView().isDropped(tableId)));
     context.scheduler().execute(this::readNextPage);
+  }
+
+  /** A catalog time from the future would suspend the restore points until it has passed. */
+  private static long selectCatalogTime(ShardContext context) {
+    long catalogMillis =
+        Objects.requireNonNull(context.getView().getCatalog().backup()).catalogTimeMillis();
+    long nowMillis = context.getTimeMillis();
+    return catalogMillis - nowMillis > TimeSource.MAX_SKEW_MICROS / 1000
+        ? nowMillis
+        : catalogMillis;
   }
 
   /** Returns the earliest time that this copy serves. */

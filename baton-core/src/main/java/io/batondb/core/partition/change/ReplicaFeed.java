@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,12 +112,7 @@ public final class ReplicaFeed {
       return;
     }
     switch (position.kind()) {
-      case LATEST ->
-          onRead.accept(
-              createRead(
-                  new FeedPosition(position.partition(), Kind.UNCHECKED, endPosition),
-                  endPosition,
-                  List.of()));
+      case LATEST -> readFirstCursor(position.partition(), endPosition, endPosition, onRead);
       case COPY -> readRows(table.id(), position, endPosition, onRead);
       case OLDEST -> readOldest(table, position, endPosition, maxBytes, onRead);
       case UNCHECKED, CHECKED ->
@@ -171,6 +167,39 @@ public final class ReplicaFeed {
 
   private static Read createRead(FeedPosition next, long endPosition, List<StreamRecord> records) {
     return new Read(new Result(Status.READ, next, endPosition, List.of()), records);
+  }
+
+  /**
+   * Returns a cursor after {@code position} with its checksum. Without one, it would skip the first
+   * changes of a stream that a recovery has emptied and that has grown past the position again.
+   */
+  private void readFirstCursor(
+      int partition, long position, long endPosition, Consumer<Read> onRead) {
+    LongConsumer onChecksum =
+        checksum ->
+            onRead.accept(
+                createRead(
+                    new FeedPosition(partition, Kind.CHECKED, position, (int) checksum, null),
+                    endPosition,
+                    List.of()));
+    StreamHead head = log.getHead();
+    if (position == head.position()) {
+      onChecksum.accept(head.getPoint().checksum());
+      return;
+    }
+    new ChangeReader(log, position)
+        .readRecords(
+            head.position(),
+            1,
+            records -> {
+              if (records.isEmpty() || records.getFirst().getPreviousPosition() != position) {
+                onRead.accept(
+                    createRefusal(
+                        Status.UNAVAILABLE, new FeedPosition(partition, Kind.UNCHECKED, position)));
+              } else {
+                onChecksum.accept(records.getFirst().getPreviousChecksum());
+              }
+            });
   }
 
   private void readRecords(
@@ -263,9 +292,10 @@ public final class ReplicaFeed {
                         read.records().getLast().getEndPosition()),
                     endPosition,
                     retained));
+          } else if (retained.isEmpty()) {
+            readFirstCursor(position.partition(), start.position(), endPosition, onRead);
           } else {
-            long startPosition =
-                retained.isEmpty() ? start.position() : retained.getFirst().getPreviousPosition();
+            long startPosition = retained.getFirst().getPreviousPosition();
             onRead.accept(
                 createRead(
                     new FeedPosition(position.partition(), Kind.UNCHECKED, startPosition),

@@ -234,6 +234,7 @@ public final class DurableLogs {
                         member != null
                             && member.isOnDisk()
                             && !member.server().getDisk().getImage().hasDamage(group.partition())
+                            && !member.server().hasDamagedRows(group.partition())
                             && member.log().getLastMembership().equals(latest)))
         .isPresent();
   }

@@ -284,6 +284,14 @@ public final class SimulatedServer {
     }
   }
 
+  /** Returns whether the running process has damaged rows of {@code partition}. */
+  public boolean hasDamagedRows(int partition) {
+    AppliedLog log = incarnation == null ? null : incarnation.node().findLog(partition);
+    return incarnation != null
+        && log != null
+        && incarnation.rowStore().hasDamagedRows(log.getKeyspaces().getLive());
+  }
+
   /** Returns the epoch of {@code position} in the stream that the running process has applied. */
   public long getEpochAt(int partition, long position) {
     PartitionState state =

@@ -153,6 +153,11 @@ public final class SimulatedRowStore implements RowStore {
         new UncheckpointedChange(keyspace, rows -> rows.damageTable(tableId), false));
   }
 
+  /** Includes damage that no read has detected, and that no checkpoint has stored. */
+  public boolean hasDamagedRows(int keyspace) {
+    return memory.getRows(keyspace).isDamaged();
+  }
+
   /** Gives each row the position 0, as a snapshot of the other cluster did in earlier releases. */
   public void erasePositions() {
     for (int keyspace : memory.listKeyspaces()) {
