@@ -49,7 +49,9 @@ It had no wrong sort order, and these wrong guesses:
 | `c > null` and `IF v < null` are invalid | The first selects rows. The second fails only if it is reached. | refused |
 | 30 February is no timestamp | It is the last day of the month. | refused |
 
-The test also met three failures of Cassandra itself, which the manual lists. It excuses an error for a mistake that Cassandra has not come to, and bounds their number.
+The test also met four failures of Cassandra itself, which the manual lists. It excuses an error for a mistake that Cassandra has not come to, and bounds their number.
+The last run had 200 new seeds and 59,411 requests, and four seeds differed. In one, Cassandra's rows violate the `WHERE`. Three had a malformed key beside an empty `IN`;
+the test now excuses that too, and only those seeds were run again.
 
 ## Cost
 

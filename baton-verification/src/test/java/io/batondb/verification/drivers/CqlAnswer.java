@@ -168,7 +168,7 @@ record CqlAnswer(
       return false;
     }
     if (reference.rows.isEmpty() || reference.rows.equals(List.of(ZERO_COUNT))) {
-      return errorMessage.contains("a partition key cannot be empty")
+      return errorMessage.matches("column .*: (a partition key cannot be empty|the value has .*)")
           || errorMessage.contains("which only a DELETE of whole rows");
     }
     return reference.metadata.getLast().contains("[applied]")
