@@ -32,7 +32,19 @@ The single runs of our own builds had a profiler attached, except 7.10. **A youn
 One table without a time to live is never packed. In three alternating runs of `RowStoreBenchmark`, a row cost 1.90, 1.86 and 1.79 µs with RocksDB, and 1.72, 1.76 and 1.64 now.
 A look-up cost 98, 99 and 109 µs, and 27, 25 and 26 now.
 
-SMALLPAIR
+### A small pair
+
+`local up --servers 1` and `bench --preload 1500000 --rate 2000 --read-rate 3000 --bulk-rate 0 --inbound-rate 0 --warmup 45s --duration 12s`, all on three cores, alternating:
+
+| | 39e52b9 | 672e0c07 |
+| --- | --- | --- |
+| look-up p50, ms | 5.8, 6.1, 6.1 | 3.7, 4.0, 3.9 |
+| look-up p99, ms | 12.8, 13.4, 15.2 | 10.8, 11.2, 12.3 |
+| server CPU per written row, µs | 273, 322, 320 | 413, 421, 403 |
+
+The further CPU is not the store's. In the first pair of runs, its look-up threads took 141 to 183 ms a second before, and 154 to 168 now. The owner thread rose from 140 to 265, and the log's writer from 50 to 105,
+presumably because a lightly loaded server now commits more often, which would also explain the lower latencies.
+With a warm-up of 15 s, the new build had a p99 of 45 to 88 ms, and the old one 9 to 11. The longer runs show a full collection of the small heap at about that time, which the old build has during the preload.
 
 ## The limit on tables
 
@@ -45,7 +57,15 @@ The worst case for the heap is a table with runs in all nine windows. 256 tables
 
 The three changes were not measured separately; by calculation the array saves 64 bytes per run. The limit is back at one table per 16 KiB, so tables may take 5/16 of the heap, against 1/16 with RocksDB.
 
-REALSERVER
+One real server ran at that limit: a heap of 256 MiB, 64 partitions, 256 tables with a time to live of five minutes, and 60,000 rows/s for four minutes. A segment gets four rows per flush there. One run each on a busy machine:
+
+| | 39e52b9 | 672e0c07 |
+| --- | --- | --- |
+| server CPU per row, µs | 12.6 | 15.9 |
+| p99 of a batch, ms | 24 | 49 |
+| full collections | 0 | 4 |
+
+So the limit holds, but **that corner is still a quarter slower**. In a run of six minutes, up to 131 MiB of the heap were live. The planner took 1.5 µs per row, and has since skipped windows of one run, which is not measured.
 
 ## Wrong guesses
 
@@ -53,7 +73,7 @@ REALSERVER
   and only for the runs that it took: if they took newer ones too, it would have to follow them in turn.
 - Garbage in packed runs first waited until they were a minute old, so that one queue would not unpack all tables after each flush. `SpaceAmplificationTest` showed that expired rows then stayed.
   The minute now counts from the last unpacking.
-- Unpacking read its 48 runs again for each window. With a time to live of five minutes, that was 0.85 read calls and 13 µs per row. It now holds the rows.
+- Unpacking read its 48 runs again for each window. With a time to live of five minutes, compaction took 0.85 read calls and 13 µs per row, and there were 19 full collections in five minutes. It now holds the rows: 0.1 calls and 3.6 µs, in a run that also had fewer evictions.
 
 ## What remains
 

@@ -130,6 +130,6 @@ A local pair of the previous release got two tables of 600,000 rows, one with wi
 
 ## What remains
 
-[Replicas as files](replicas-as-files.md), [merging later](merge-trigger.md), [look-ups from the disk](look-ups-from-disk.md) and [range deletes](range-deletes.md) continue this entry.
+[Replicas as files](replicas-as-files.md), [merging later](merge-trigger.md), [packed runs](packed-runs.md), [look-ups from the disk](look-ups-from-disk.md) and [range deletes](range-deletes.md) continue this entry.
 
-**Not done:** the conversion blocks the start. No store of that format above 18 GB exists; one of 2.25 TB would take hours.
+**Not done:** the conversion [blocks the start](conversion.md). No store of that format above 18 GB exists; one of 2.25 TB would take hours.
