@@ -7,7 +7,7 @@ SCRIPT_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 BATON=$SCRIPT_DIRECTORY/../../bin/baton
 TLS=${TLS:-off}
 [[ $TLS =~ ^(on|off)$ ]] || { echo "TLS=$TLS must be on or off" >&2; exit 2; }
-DRIVER_OPTIONS=()
+DRIVER_OPTIONS=(-Dpeers.connectionCount="${CONNECTION_COUNT:-1}")
 STORE_PASSWORD=benchmark
 
 # wait_until TIMEOUT_SECONDS COMMAND...: polls COMMAND until it exits with status 0.

@@ -17,13 +17,16 @@ import java.util.List;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
-/** Prepared statements at LOCAL_QUORUM, in one session with one connection per local node. */
+/** Prepared statements at LOCAL_QUORUM, in one session. */
 final class CassandraBackend implements Backend {
   private static final String COLUMNS =
       "parcel_id, scanned_at, facility, status, device, latitude, longitude, detail";
 
   /** A {@code cqlAddress} of BatonDB, or null for Cassandra. */
   private static final @Nullable String BATON_ADDRESS = System.getProperty("peers.cqlAddress");
+
+  /** Per local node. Each connection has a thread of the driver. */
+  private static final int CONNECTION_COUNT = Integer.getInteger("peers.connectionCount", 1);
 
   private final CqlSession session = openSession();
   private final PreparedStatement insert;
@@ -58,7 +61,8 @@ final class CassandraBackend implements Backend {
             .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(60))
             .withInt(DefaultDriverOption.REQUEST_PAGE_SIZE, 1_000_000)
             .withInt(DefaultDriverOption.CONNECTION_MAX_REQUESTS, 16_384)
-            .withInt(DefaultDriverOption.NETTY_IO_SIZE, 3);
+            .withInt(DefaultDriverOption.CONNECTION_POOL_LOCAL_SIZE, CONNECTION_COUNT)
+            .withInt(DefaultDriverOption.NETTY_IO_SIZE, 3 * CONNECTION_COUNT);
     if (System.getProperty("peers.certificate") != null) {
       configuration.withString(
           DefaultDriverOption.SSL_ENGINE_FACTORY_CLASS, "DefaultSslEngineFactory");
