@@ -25,6 +25,10 @@ The long form has eight processes with four writers each, ten switchovers with p
 A short run at a load average of 112 on 32 cores failed: one write of gocql exceeded its 600 ms, in a switchover whose held writes were answered after 420 ms.
 `.ci/run` therefore starts this test after the other process tests, and the page tells users of that release to raise the timeout.
 
+**A bug that the short form found later:** while a whole cluster stopped, a conditional write of Python failed against its own row. By the driver's source and the
+position of the failure, its control connection had closed first and moved to the other cluster. That list lacked the stopping servers, so the driver dropped them and repeated their requests.
+Control connections now close 2.5 s after the others, and the other cluster lists the servers that a moving driver may still use.
+
 The first design also showed that a busy connection is never idle, so a server now refuses every driver's new requests before it closes.
 The alias depends on gocql's internals. A release without them falls back on that refusal, which is an error but a definite one.
 

@@ -24,6 +24,9 @@ public final class PeerDirectory {
   /** A notice that a server runs again may be lost, so the earlier ones expire. */
   static final Duration NOTICE_LIFETIME = Duration.ofMinutes(10);
 
+  /** A driver has moved its control connection by this time after a notice. */
+  private static final Duration MOVE_DURATION = Duration.ofSeconds(10);
+
   private record Notice(State state, long receivedNanos) {}
 
   private final Map<Integer, Notice> notices = new HashMap<>();
@@ -115,10 +118,28 @@ public final class PeerDirectory {
    */
   List<Peer> selectPeers(long clientHash) {
     List<Peer> selected = selectInCluster(clientHash, true);
-    if (selected.stream().filter(this::isInService).count() * 2 < selected.size()) {
+    if (needsOtherCluster(selected)) {
       selected.addAll(selectInCluster(clientHash, false));
     }
     return selected;
+  }
+
+  private boolean needsOtherCluster(List<Peer> selected) {
+    return selected.stream().filter(this::isInService).count() * 2 < selected.size();
+  }
+
+  /** Returns the other cluster's servers for that client, if it may just be moving from there. */
+  List<Peer> selectPreviousPeers(long clientHash, long nowNanos) {
+    List<Peer> selected = selectInCluster(clientHash, false);
+    boolean isStopping =
+        peers.values().stream()
+            .filter(peer -> !peer.cluster().equals(self.cluster()))
+            .map(peer -> notices.get(peer.serverId()))
+            .anyMatch(notice ->
+                notice != null
+                    && notice.state() != State.RUNNING
+                    && nowNanos - notice.receivedNanos() < MOVE_DURATION.toNanos());
+    return isStopping && needsOtherCluster(selected) ? selected : List.of();
   }
 
   /** Ranks by rendezvous hashing, and prefers distinct zones. */

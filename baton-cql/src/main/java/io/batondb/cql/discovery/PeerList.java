@@ -57,6 +57,10 @@ public final class PeerList {
     departure = driver.getDeparture();
     self = directory.getSelf(socketAddress);
     Set<Peer> selected = selectPeers();
+    if (departure != Departure.REMOVAL) {
+      // It would drop a server that is missing here at once, with its requests in progress.
+      selected.addAll(directory.selectPreviousPeers(clientHash, nowNanos));
+    }
     // The driver may have connections to them already, if it has moved its control connection.
     boolean keepsLeavingPeers =
         departure != Departure.REMOVAL || selected.stream().noneMatch(directory::isInService);

@@ -266,8 +266,10 @@ public final class CqlServer implements AutoCloseable {
     }
     for (Session session : List.copyOf(sessions)) {
       session.sendPeerEvents();
+      // A driver reads its peers anew when its control connection closes, so that comes last.
       Duration delay =
           session.getDriver().getDeparture() == Driver.Departure.REFUSAL
+                  && !session.isControlConnection()
               ? REFUSAL_DELAY
               : CLOSE_DELAY;
       if (drainStartNanos != null

@@ -95,6 +95,10 @@ final class Session implements FrameHandler.Listener {
     keyspace = name;
   }
 
+  boolean isControlConnection() {
+    return !eventTypes.isEmpty();
+  }
+
   boolean isStarted() {
     return started;
   }
@@ -166,7 +170,7 @@ final class Session implements FrameHandler.Listener {
 
   /** Tells a control connection of the changes of its servers. */
   void sendPeerEvents() {
-    if (!eventTypes.isEmpty()) {
+    if (isControlConnection()) {
       updatePeers();
     }
   }

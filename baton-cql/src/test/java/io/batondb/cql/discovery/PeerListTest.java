@@ -143,6 +143,24 @@ class PeerListTest {
   }
 
   @Test
+  void pythonDriverThatMovesItsControlConnectionKeepsTheServersThatStillAnswerIt() {
+    PeerDirectory west = createDirectory(3, 4, Role.STANDBY);
+    west.setState(1, State.STOPPED, 0);
+    assertThat(listIds(createList(west, Driver.PYTHON, 1)))
+        .as("in a rolling restart")
+        .containsExactly(5, 6);
+
+    west.setState(2, State.STOPPING, 0);
+    PeerList python = createList(west, Driver.PYTHON, 1);
+    assertThat(python.updatePeers(DELAY_NANOS)).isEmpty();
+    assertThat(listIds(python)).containsExactly(2, 3, 5, 6);
+    assertThat(listIds(createList(west, Driver.JAVA, 1))).containsExactly(5, 6);
+
+    west.setState(2, State.STOPPED, DELAY_NANOS);
+    assertThat(describeEvents(python.updatePeers(DELAY_NANOS))).containsExactly("REMOVED_NODE 2");
+  }
+
+  @Test
   void offlineClusterShowsTheOther() {
     PeerList list = createList(createDirectory(3, 1, Role.OFFLINE), Driver.NODE, 1);
     assertThat(listIds(list)).containsExactly(4, 5, 6);
