@@ -19,7 +19,7 @@ Each is one run on a busy machine. A column family has an eighth of a server's s
 `LegacyMigrationTest` now loses power at each operation on the new files, each time on a new copy of the old store. RocksDB's changes since the previous operation survive whole,
 or without their deletions, or as torn appends without renames. It found nothing. RocksDB's writes are not intercepted, so the test assumes that it syncs what it says it does.
 
-A real server of 39e52b9 was killed, and its conversion was killed twice more, between and within families. All 10,500 look-ups afterwards were right.
+A real server of 39e52b9 was killed, and its conversion was killed twice more, each time within a later family. All 10,500 look-ups afterwards were right.
 
 ## A wrong guess
 

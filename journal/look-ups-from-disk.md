@@ -81,10 +81,12 @@ The reads fell as intended. The latencies do not prove a gain: the hosts' steal 
 In an earlier local run, the server's collections accounted for under a fifth of the look-ups above 10 ms.
 
 **The scale model's compaction rose from 4.7 to 6.1 µs per row**, in two runs at the same time that differed only in the size of the cache, and so in their reads. I guessed that its small runs pay for the doubling of the read size,
-but a first read of 64 KiB gained nothing, and was taken out.
+but a first read of 64 KiB gained nothing, and was taken out. Then I blamed the skipped syncs, but with them it was 6.0 against 4.8.
+What is left is the disk read itself: with cached reads, the model's machine had all inputs in memory. The real servers above had not, and their compactions' CPU did not rise.
 
 ## What remains
 
 - Run 50 GB in a cgroup on a dedicated disk, three times, with the last option above. The sandboxes that had the disk had no cgroup that was ours to use.
 - An unknown parcel costs 115 µs on a real server, against 44 in the model. It is not profiled. By calculation, each of about 50 runs costs eight dependent cache misses, which one array of filter handles per view would avoid.
+- A server with 64 GB may still have its last 48 flushes in the page cache. Reading those runs from it would save up to half of the 1.3 µs, if look-ups have not evicted them.
 - Scans for `export` and `verify` still use the page cache and its read-ahead.
