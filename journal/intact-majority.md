@@ -100,6 +100,20 @@ What stands in the way is the start of the JVM and the cold replay, which are ov
 
 **The question again.** The row store is new since those runs, and the start is shorter. Do writes now resume within 10 s? `benchmarks/PowerLossClient.java` is the client.
 
+Three servers of 3 cores, a Standby 70 ms away, TLS, 16 partitions and 10,000 writes/s. Every 42 s the Active and its site's role store member lost power; two servers and the member started 4 s later.
+In the last three cycles the Standby's site was down too.
+
+| | seconds from the second server's start until every partition took writes |
+| --- | --- |
+| with the Standby | 9.0, 8.7, 11.3 |
+| without it | 12.4, 12.8, 11.5 |
+
+All 2,125,416 acknowledged writes were read back, and there was no report. **The 10 s are missed in four of six cycles.** The two servers took 4.6 to 5.6 s to listen in the two fast cycles,
+and 5.6 to 7.9 s in the others. In three of those, the first elections followed 2.4 to 3.9 s later, and the last partition took writes about 2 s after them. No run had a class data archive, which a server writes only after 10 minutes,
+and the machines were of an older type, without AVX-512. Nothing is logged before the port opens, so those seconds are not broken down.
+
+**Next.** Log the phases before the port opens, and repeat with servers that have their archive.
+
 ## Automatic failover
 
 It waited until every server of the Active was silent, so one returning server kept a cluster without a quorum Active for ever.

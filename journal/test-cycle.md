@@ -85,3 +85,19 @@ The upgrade test ended after 9.6 minutes, and the simulation after 11.6. The sho
 | All process tests beside the short run | Not run. The suites at idle priority already fill the cores, so it would gain little, and the random simulation would starve the servers. |
 
 **Next.** Run the process suites on jars, with one archive for each kind of JVM. Start them when the short run's unit tests do, since those leave most cores to the suites at idle priority.
+
+## The short run on two cores
+
+`mvn verify` at `ebaf0be`, pinned to two cores of a machine whose other cores were saturated, passed in **26 minutes 51 s**, with 35.5 minutes of CPU time. The aim of 15 minutes is missed, and
+an idle machine cannot meet it either: two cores need 18 minutes for that CPU time.
+
+| part | minutes |
+| --- | --- |
+| `baton-verification` | 17.2, of which `RestartProcessTest` 2.3 and `FailoverProcessTest` 1.8 |
+| `baton-storage` | 4.2, of which `LegacyMigrationTest` 1.1 |
+| `baton-server` | 2.2 |
+| the other nine modules | 3.3 |
+
+`.ci/run` took 22.5 minutes at `f90c3be`, with the drivers' suite, while other builds and a sweep shared its 32 cores. It has not been timed on an idle machine since. Nothing was changed for either figure.
+
+**Next.** The short run must shed over 5 minutes of CPU time, and run two tests at once on two cores. Moving the two process tests above and the slowest storage tests to the long suites would drop no test.
