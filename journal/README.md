@@ -30,6 +30,9 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [The owner thread's cost with twelve neighbors](owner-cost.md)
 - [All Active servers restart, and 4,000 direct clients](restart-storm.md)
 - [An audit of updates, range deletes, the change feed and backups](audit-updates-and-backup.md)
+- [Three more runs at full size, with the control](full-size-way-back.md)
+- [Starved client machines](generator-cost.md)
+- [Earlier runs on separate machines](sizing-runs.md)
 
 ### Roles, leases and time
 
@@ -47,6 +50,9 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [A saturated link made a live cluster look dead](saturated-link.md)
 - [Saving the role record inside a pause](role-record-slots.md)
 - [The first switchover and the compiler](first-switchover.md)
+- [The order of the held writes](backlog-order.md)
+- [Young collections in a switchover's pause](collections-in-a-pause.md)
+- [The promotion's commit at full size](role-store-commit.md)
 
 ### Requests
 
@@ -81,6 +87,10 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Range deletes](range-deletes.md)
 - [Change feed](change-feed.md)
 - [Types and keys of Cassandra's tables](cassandra-schemas.md)
+- [The way to the leader and back, in a switchover](way-back.md)
+- [One connection per pair of servers](shared-connections.md)
+- [Serving Cassandra's drivers](cql-drivers.md)
+- [CQL's reads and writes](cql-statements.md)
 
 ### Replication and recovery
 
@@ -116,6 +126,10 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Changing a time to live](changing-a-ttl.md)
 - [Merging later](merge-trigger.md)
 - [Look-ups from the disk, on a real server](look-ups-from-disk.md)
+- [Packed runs](packed-runs.md)
+- [The conversion from RocksDB](conversion.md)
+- [What a copy costs the applications](copy-cost.md)
+- [Copies that outlast their receiver](resumed-copies.md)
 
 ### Operation
 
