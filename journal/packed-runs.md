@@ -79,3 +79,5 @@ So the limit holds, but **that corner is still a quarter slower**. In a run of s
 
 - A run still takes 250 bytes of heap, of which 144 are its descriptor. Only a segment for all small tables would remove that.
 - A copy writes a table's packed rows to the sender's disk first, with a new run id. So it needs that space, and sends them again when it resumes.
+  A reviewer (a model) found that a sender at its reserve could therefore send no full copy at all. That copy may now take most of the reserve, and **larger packed rows still do not fit**.
+  The fix is to derive the run id from the packed runs, and to encode one table's run again in memory for each read.

@@ -30,7 +30,7 @@ final class RunExport {
   private final Executor readThread;
   private final Executor filterThreads;
 
-  /** Has the rewritten runs of an increment. */
+  /** Has the rewritten runs of an increment, and the rows from packed runs. */
   private final RunFileWriter filteredFile;
 
   /** The export itself and each running task hold a reference, which keeps the sources. */
@@ -40,6 +40,9 @@ final class RunExport {
   private final Map<Long, ListedRun> runsById = new HashMap<>();
 
   private volatile boolean closed;
+
+  /** Only the listing task uses this. */
+  private boolean incremental;
 
   // Only the read thread uses these. The checksum covers the start of the run that it read last.
   private final CRC32C checksum = new CRC32C();
@@ -77,8 +80,11 @@ final class RunExport {
             engine.getCatalog().getFiles(),
             new FullDiskRetry(),
             byteCount -> {
-              // The rewritten runs must not make the server refuse writes.
-              if (engine.getFreeDiskBytes() - byteCount < diskReserveBytes + diskReserveBytes / 4) {
+              // An increment must not make the server refuse writes. A full copy has no fallback,
+              // and
+              // may be the remedy for a full disk, so its packed rows may take most of the reserve.
+              long minFreeBytes = diskReserveBytes / 4 + (incremental ? diskReserveBytes : 0);
+              if (engine.getFreeDiskBytes() - byteCount < minFreeBytes) {
                 throw new CompactionBudget.NoSpaceException(engine.getFreeDiskBytes(), byteCount);
               }
             });
@@ -112,6 +118,7 @@ final class RunExport {
   private Runnable createListing(
       long minPosition, Consumer<List<RunInfo>> onListed, Consumer<CopyFailure> onFailure)
       throws IOException {
+    incremental = minPosition > 0;
     var filter =
         new RunFilter(
             minPosition, new RunWriter(filteredFile), () -> closed || workers.isStopped());

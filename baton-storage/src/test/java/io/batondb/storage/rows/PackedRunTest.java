@@ -1,7 +1,9 @@
 package io.batondb.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.port.CopyFailure;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
@@ -21,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** When small tables share runs, and when those are unpacked. */
 final class PackedRunTest {
   private static final RowStoreSettings SETTINGS = new RowStoreSettings(4 << 20, 1 << 20, 2, 2);
+  private static final long RESERVE_BYTES = 1 << 20;
   private static final int TABLE_COUNT = 20;
   private static final int ROWS_PER_FLUSH = 10;
   private static final int VALUE_BYTES = 100;
@@ -235,6 +239,37 @@ final class PackedRunTest {
         .hasSize(TABLE_COUNT)
         .allMatch(run -> run.sizeBytes() < 2 * ROWS_PER_FLUSH * VALUE_BYTES);
     checkTables(1, model);
+  }
+
+  /** Returns the listing or the failure, with {@code freeBytes} left on the disk. */
+  private Object tryListRuns(long freeBytes, long minPosition) throws IOException {
+    flushNewKeys(3);
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+    restartStore(SETTINGS.withDiskReserve(RESERVE_BYTES));
+    RowStore.Snapshot snapshot = driver.getStore().openSnapshot(0);
+    return driver.awaitResult(
+        callback -> snapshot.listRuns(minPosition, callback::accept, callback::accept));
+  }
+
+  @Test
+  void senderBelowItsReserveListsAFullCopy() throws IOException {
+    assertThat(tryListRuns(RESERVE_BYTES / 2, 0)).isInstanceOf(List.class);
+  }
+
+  @Test
+  void incrementLeavesTheReserve() throws IOException {
+    assertThat(tryListRuns(RESERVE_BYTES, 1)).isEqualTo(CopyFailure.NO_SPACE);
+  }
+
+  /** An open bug: see journal/packed-runs.md. */
+  @Test
+  @Tag("expected-failure")
+  void senderWithoutSpaceForItsPackedRowsListsAFullCopy() throws IOException {
+    Object result = tryListRuns(RESERVE_BYTES / 4 + 10_000, 0);
+
+    assertThatThrownBy(() -> assertThat(result).as("listing").isInstanceOf(List.class))
+        .as("an expected failure; remove the mark if the bug is fixed")
+        .hasMessageContaining("listing");
   }
 
   private List<RunInfo> copyRuns(long minPosition, int targetKeyspace) {
