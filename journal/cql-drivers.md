@@ -25,9 +25,9 @@ The long form has eight processes with four writers each, ten switchovers with p
 A short run at a load average of 112 on 32 cores failed: one write of gocql exceeded its 600 ms, in a switchover whose held writes were answered after 420 ms.
 `.ci/run` therefore starts this test after the other process tests, and the page tells users of that release to raise the timeout.
 
-**A bug that the short form found later:** while a whole cluster stopped, a conditional write of Python failed against its own row. By the driver's source and the
-position of the failure, its control connection had closed first and moved to the other cluster. That list lacked the stopping servers, so the driver dropped them and repeated their requests.
+**A bug that the short form found later:** while a whole cluster stopped, a conditional write of Python failed against its own row. Its control connection had closed first and moved to the other cluster. That list lacked the stopping servers, so the driver dropped them and repeated their requests.
 Control connections now close 2.5 s after the others, and the other cluster lists the servers that a moving driver may still use.
+With four Python processes and 0.5 s between the stops, 5 writes failed before that change and none after it.
 
 The first design also showed that a busy connection is never idle, so a server now refuses every driver's new requests before it closes.
 The alias depends on gocql's internals. A release without them falls back on that refusal, which is an error but a definite one.
@@ -41,6 +41,7 @@ The alias depends on gocql's internals. A release without them falls back on tha
 | A server that has returned is removed and added | `DOWN` and `UP` | gocql sleeps 10 s after `UP` for a release x.0, and Python acts on `NEW_NODE` only within 10 s. Both events are sent. |
 | The timeout follows `DRIVER_NAME` | 1.8 s for all | Python and Node.js can then wait through a slow switchover. |
 | The timeout includes a pause of the CQL thread | the driver's timestamp | That would trust the application's clock. |
+| An expired request closes its connection | only backdate the requests of the 200 ms after a pause | An audit overwrote 1,491 of 8,000 acknowledged rows that way: the backlog took longer to read, and a second pause hid the first. |
 | A table in a keyspace is named `KEYSPACE.TABLE` | a field of `Table` | Every other interface, links and backups work unchanged. |
 | `DROP KEYSPACE` drops table by table | one change | Each drop keeps its guard against late attempts, and its `undrop`. |
 

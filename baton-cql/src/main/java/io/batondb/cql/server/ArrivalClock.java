@@ -26,7 +26,7 @@ final class ArrivalClock {
 
   void recordTick(long nowNanos) {
     if (nowNanos - tickNanos > pauseNanos) {
-      pauseStartNanos = tickNanos;
+      pauseStartNanos = estimateArrivalNanos(tickNanos);
       pauseEndNanos = nowNanos;
     }
     tickNanos = nowNanos;
@@ -35,7 +35,8 @@ final class ArrivalClock {
   /** Returns the earliest time at which a request that is read now may have arrived. */
   long estimateArrivalNanos(long nowNanos) {
     if (nowNanos - tickNanos > pauseNanos) {
-      return tickNanos;
+      // The sockets may not have been read since an earlier pause.
+      return estimateArrivalNanos(tickNanos);
     }
     return nowNanos - pauseEndNanos < pauseNanos ? pauseStartNanos : nowNanos;
   }

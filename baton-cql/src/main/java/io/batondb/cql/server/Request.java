@@ -68,8 +68,9 @@ final class Request {
 
   void start() {
     try {
-      reserveBytes(OVERHEAD_BYTES + (long) CqlLimits.DECODED_BYTES_PER_BYTE * frame.size);
       readTimeout();
+      requireRemainingTime();
+      reserveBytes(OVERHEAD_BYTES + (long) CqlLimits.DECODED_BYTES_PER_BYTE * frame.size);
       switch (frame.message) {
         case Execute execute -> executePrepared(execute);
         case Query query ->
@@ -94,6 +95,20 @@ final class Request {
         throw CqlException.invalid(
             "%s=%s must be from 1ms to 1m", TIMEOUT_KEY, DurationFormat.format(timeout));
       }
+    }
+  }
+
+  /**
+   * More abandoned requests may follow an expired one, also from the driver's own buffers, and
+   * nothing marks their end. So the connection takes no further request.
+   */
+  private void requireRemainingTime() {
+    if (!getRemainingTime().isPositive()) {
+      session.closeWhenIdle();
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the request may have waited for this server for longer than timeout="
+              + DurationFormat.format(timeout));
     }
   }
 
@@ -235,12 +250,6 @@ final class Request {
       if (!session.getCaller().hasPermission(permission)) {
         throw session.getCaller().createRefusal(permission, "the statement");
       }
-    }
-    if (!getRemainingTime().isPositive()) {
-      throw new BatonException(
-          ErrorCode.UNAVAILABLE,
-          "the request may have waited for this server for longer than timeout="
-              + DurationFormat.format(timeout));
     }
     reserveBytes(execution.estimateBytes());
     continueWith(

@@ -115,7 +115,8 @@ final class Session implements FrameHandler.Listener {
         registerEvents(frame.streamId, register.eventTypes);
       } else if (closingWhenIdle) {
         sendResponse(
-            frame.streamId, new Error(ErrorCode.IS_BOOTSTRAPPING, "the server is stopping"));
+            frame.streamId,
+            new Error(ErrorCode.IS_BOOTSTRAPPING, "the server is closing this connection"));
       } else {
         pendingCount++;
         long arrivalNanos = services.arrivals().estimateArrivalNanos(System.nanoTime());

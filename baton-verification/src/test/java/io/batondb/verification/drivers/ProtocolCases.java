@@ -289,11 +289,17 @@ abstract class ProtocolCases {
 
   @Test
   void writeThatHasWaitedForAPausedServerIsNotApplied() throws Exception {
-    pair.processes.pause("west-1");
-    var result = session.executeAsync(createBriefInsert("late")).toCompletableFuture();
-    Thread.sleep(1000);
-    pair.processes.resume("west-1");
-    assertThatThrownBy(result::join).hasMessageContaining("UnavailableException");
+    try (CqlSession late = pair.openSession("east-1", OPERATOR)) {
+      pair.processes.pause("east-1");
+      var result = late.executeAsync(createBriefInsert("late")).toCompletableFuture();
+      // Stands for a request that arrives only after the server has forgotten its pause.
+      var following =
+          late.executeAsync(CqlPair.extendTimeout(createBriefInsert("late"))).toCompletableFuture();
+      Thread.sleep(1000);
+      pair.processes.resume("east-1");
+      assertThatThrownBy(result::join).hasMessageContaining("UnavailableException");
+      assertThat(following).failsWithin(CqlPair.TIMEOUT);
+    }
     assertThat(execute(session, "SELECT step FROM framed WHERE id = 'late'")).isEmpty();
   }
 
