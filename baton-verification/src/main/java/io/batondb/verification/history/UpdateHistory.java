@@ -171,10 +171,10 @@ public final class UpdateHistory {
       }
       latestInvocation = Math.max(latestInvocation, call.invokedAt);
       if (call.returnedAt < endTime
-          && !isRefusedForTagOfLostAttempt(call, calls, reports)
           && !hasExpectedOutcome(
               call,
               states.subList(index, countPossibleWrites(writes, call) + 1),
+              () -> isRefusedForTagOfLostAttempt(call, calls, reports),
               () -> mayHaveSeenLostWrite(call, calls, reports))) {
         return new Violation(
             Violation.Rule.CONDITION, "%s contradicts %s".formatted(call, states.get(index)));
@@ -213,13 +213,15 @@ public final class UpdateHistory {
             .collect(Collectors.toSet());
     return !taggedValues.isEmpty()
         && calls.stream()
-            .filter(other -> other.result != null && other.invokedAt < call.invokedAt)
+            .filter(other ->
+                other.result != null && other.result.applied() && other.invokedAt < call.invokedAt)
             .filter(other ->
                 reports.stream()
                     .map(LossReport::epoch)
                     .anyMatch(
                         epoch -> other.startEpoch < epoch && epoch <= other.getReceipt().epoch()))
             .flatMap(other -> other.writes.stream())
+            .filter(write -> write.kind() != RowWrite.Kind.DELETE)
             .anyMatch(write -> taggedValues.containsAll(write.row().values()));
   }
 
@@ -228,7 +230,10 @@ public final class UpdateHistory {
    * which a failover may then have lost.
    */
   private boolean hasExpectedOutcome(
-      Call call, List<ParcelModel> states, BooleanSupplier mayHaveLostRow) {
+      Call call,
+      List<ParcelModel> states,
+      BooleanSupplier isRefusedForLostTag,
+      BooleanSupplier mayHaveLostRow) {
     AtomicResult result = Objects.requireNonNull(call.result);
     List<?> currentRows = result.currentRows().stream().map(ParcelModel::removeNulls).toList();
     Function<ParcelModel, List<?>> listConditionalRows =
@@ -238,15 +243,14 @@ public final class UpdateHistory {
                 .map(write -> state.findRow(write.row()))
                 .filter(Objects::nonNull)
                 .toList();
-    return result.applied()
-            == call.writes.stream()
-                .allMatch(write ->
-                    states
-                        .getFirst()
-                        .isAccepted(
-                            write,
-                            rowsByTag.get(write.condition().tag()),
-                            result.receipt().version()))
+    boolean isAccepted =
+        call.writes.stream()
+            .allMatch(write ->
+                states
+                    .getFirst()
+                    .isAccepted(
+                        write, rowsByTag.get(write.condition().tag()), result.receipt().version()));
+    return (result.applied() == isAccepted || isRefusedForLostTag.getAsBoolean())
         && (result.applied()
             || states.stream().map(listConditionalRows).anyMatch(currentRows::equals)
             || mayHaveLostRow.getAsBoolean());
