@@ -14,6 +14,7 @@ import io.batondb.client.ClientCore;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Router;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
@@ -21,6 +22,7 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ChangeConsumer;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -124,6 +126,58 @@ final class ChangeFeedScenarioTest {
     latest.forEach(
         (key, change) -> values.compute(key, (_, _) -> RowKey.toEntry(change.row()).value()));
     assertThat(values).isNotEmpty().isEqualTo(timeline.computeValues(tableId, Long.MAX_VALUE));
+  }
+
+  /** Returns the outage that keeps it so. A power loss may keep unsynced entries, so it repeats. */
+  private Scheduler.Cancellable restartAheadOfEntries(SimulatedServer follower) {
+    for (int attempt = 0; attempt < 50; attempt++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      Scheduler.Cancellable latency = follower.getDisk().addLatency(Duration.ofSeconds(1));
+      simulation.runUntil(
+          "a checkpoint had overtaken the log",
+          () ->
+              follower.findNode().findLog(0).getCheckpointedIndex()
+                  > follower.getDisk().getImage().getLog(0).getLastPoint().index());
+      follower.cutPower();
+      latency.cancel();
+      Scheduler.Cancellable outage =
+          simulation
+              .getNetwork()
+              .block(PathFilter.around(follower.getMachine()::equals).restrictToLane(Lane.RAFT));
+      follower.start();
+      simulation.runFor(Duration.ofSeconds(2));
+      if (follower.findNode().findLog(0).isAheadOfEntries()) {
+        return outage;
+      }
+      outage.cancel();
+    }
+    throw new AssertionError("no power loss has left server=" + follower + " ahead of its log");
+  }
+
+  /** A follower applies entries before its own log has synced them. */
+  @SeededTest
+  void followerWhoseCheckpointIsAheadOfItsLogLeavesTheFeedToTheOthers(long seed) {
+    startSimulation(
+        seed,
+        DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofMillis(200))),
+        DAY);
+    SimulatedServer follower = simulation.getPair().getReplicas(EAST, 0).getLast();
+    Scheduler.Cancellable raftOutage = restartAheadOfEntries(follower);
+    Scheduler.Cancellable clientOutage =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.between(
+                    machine -> machine.getSite().equals("office"),
+                    machine -> !machine.equals(follower.getMachine())));
+
+    ChangeConsumer consumer = startConsumer(ChangeOptions.DEFAULT);
+    simulation.runFor(Duration.ofSeconds(8));
+    clientOutage.cancel();
+    raftOutage.cancel();
+
+    stopWrites();
+    assertEveryChange(consumer);
   }
 
   @SeededTest

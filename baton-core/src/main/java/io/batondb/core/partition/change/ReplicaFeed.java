@@ -75,7 +75,8 @@ public final class ReplicaFeed {
     if (!context.hasLease()
         || context.getRole() == Role.OFFLINE
         || log.findSuspension() != null
-        || log.isOverruled()) {
+        || log.isOverruled()
+        || log.isAheadOfEntries()) {
       return UNKNOWN;
     }
     if (!head.role().cluster().equals(context.getCluster())

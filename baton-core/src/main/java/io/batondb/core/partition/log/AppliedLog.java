@@ -125,6 +125,11 @@ public final class AppliedLog {
     return raft.getOverruledIndex() > 0;
   }
 
+  /** Returns whether a crash has kept the checkpointed state, but not its last entries. */
+  public boolean isAheadOfEntries() {
+    return raft.isMissing(getAppliedPoint());
+  }
+
   /** Returns whether no entries are being read, decoded or applied. */
   public boolean isIdle() {
     return !applyPending;
@@ -272,7 +277,7 @@ public final class AppliedLog {
     return new LogPoint(appliedIndex, appliedTerm);
   }
 
-  long getCheckpointedIndex() {
+  public long getCheckpointedIndex() {
     return checkpointedIndex;
   }
 
