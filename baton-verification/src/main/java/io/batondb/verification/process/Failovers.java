@@ -94,18 +94,25 @@ public final class Failovers {
 
   /** Writes the missing rows of the latest report again, once it is final. */
   public JsonNode replay() throws IOException {
-    deployment.getTables().getHistories().forEach(History::recordReplay);
-    var commands = new Commands(deployment, Site.EAST);
-    // Without --epoch, the command fails for earlier reports that a run has left on purpose.
-    JsonNode report = commands.run("loss-report").requireStatus(ExitStatus.OK).parseJson();
-    CommandResult result =
-        commands.run("loss-report --wait 3m --replay --epoch " + report.get("epoch").asLong());
-    // A lost conditional write that a later write may contradict is left to the application.
+    return runReplay().requireStatus(ExitStatus.OK).parseJson();
+  }
+
+  /** Like {@link #replay}, but leaves a lost conditional write that a later write contradicts. */
+  public JsonNode replayExceptConflicts() throws IOException {
+    CommandResult result = runReplay();
     boolean hasOnlyConflicts =
         !result.out().isBlank()
             && result.parseJson().path("conflictRowCount").asLong(0) > 0
             && result.parseJson().get("undecidedRowCount").asLong() == 0;
     return result.requireStatus(hasOnlyConflicts ? ExitStatus.FAILED : ExitStatus.OK).parseJson();
+  }
+
+  private CommandResult runReplay() throws IOException {
+    deployment.getTables().getHistories().forEach(History::recordReplay);
+    var commands = new Commands(deployment, Site.EAST);
+    // Without --epoch, the command fails for earlier reports that a run has left on purpose.
+    JsonNode report = commands.run("loss-report").requireStatus(ExitStatus.OK).parseJson();
+    return commands.run("loss-report --wait 3m --replay --epoch " + report.get("epoch").asLong());
   }
 
   /**

@@ -184,7 +184,7 @@ public final class RandomFaultRun {
       deployment.waitForStatus(
           "the loss report was final",
           status -> status.epoch() > epoch && status.openLossEpochs().isEmpty());
-      deployment.getFailovers().replay();
+      deployment.getFailovers().replayExceptConflicts();
     }
   }
 

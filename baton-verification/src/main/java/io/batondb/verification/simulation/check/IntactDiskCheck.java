@@ -127,7 +127,7 @@ public final class IntactDiskCheck {
   private boolean isRequired(LossReport report, StreamRow row) {
     LossReport.Range range = report.partitions().get(row.partition());
     return range.cutTimeMillis() != 0
-        && !OverreportedLosses.isOverruledByRestore(pair, rows, range)
+        && !OverreportedLosses.isRefetchedAfterRestore(pair, rows, report, row)
         && !pair.isDropped(row.row().tableId())
         && holdersByRow.getOrDefault(row.getReceipt(), Set.of()).stream()
             .anyMatch(holder ->

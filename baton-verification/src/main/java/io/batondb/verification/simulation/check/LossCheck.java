@@ -115,8 +115,7 @@ public final class LossCheck {
             .reduce(promotedAt, Math::max));
     if (suspensionEpochs.contains(report.epoch())) {
       report.partitions().stream()
-          .filter(range ->
-              range.isAffected() && !OverreportedLosses.isOverruledByRestore(pair, rows, range))
+          .filter(range -> range.isAffected() && !hasRefetchedRow(report, range))
           .forEach(range -> causes.requireCause(report, range.partition()));
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
@@ -127,6 +126,13 @@ public final class LossCheck {
   /** Says that {@link CommittedRows} omits the rows of {@code partitions} from now on. */
   public void excludePartitions(Set<Integer> partitions) {
     exportCheck.excludePartitions(partitions);
+  }
+
+  private boolean hasRefetchedRow(LossReport report, LossReport.Range range) {
+    return rows.getLostRows(report).stream()
+        .anyMatch(row ->
+            row.partition() == range.partition()
+                && OverreportedLosses.isRefetchedAfterRestore(pair, rows, report, row));
   }
 
   private void checkCut(LossReport report, LossReport.Range range) {

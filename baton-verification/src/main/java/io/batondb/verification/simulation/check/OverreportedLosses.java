@@ -56,9 +56,8 @@ public final class OverreportedLosses {
     pair.addLossObserver(report -> {
       checkCopiedRows(report);
       checkKeptSide(report);
-      report.partitions().stream()
-          .filter(range -> isOverruledByRestore(pair, rows, range))
-          .forEach(range -> partitions.add(range.partition()));
+      addPartitions(
+          rows.getLostRows(report), row -> isRefetchedAfterRestore(pair, rows, report, row));
       if (report.cluster().equals(pair.getRoles().getActive())) {
         repairLosses.put(report.epoch(), rows.getLostRows(report));
       }
@@ -69,19 +68,14 @@ public final class OverreportedLosses {
    * A disk from the period that a cluster's restore has erased returns with entries that its group
    * lacks. It reports them, also if the group has fetched the same records from the Standby.
    */
-  static boolean isOverruledByRestore(
-      SimulatedPair pair, CommittedRows rows, LossReport.Range range) {
+  static boolean isRefetchedAfterRestore(
+      SimulatedPair pair, CommittedRows rows, LossReport report, StreamRow row) {
+    LossReport.Range range = report.partitions().get(row.partition());
     return range.kept() != null
         && range.kept().epoch() == null
-        && rows.getAllRows().stream()
-            .filter(row ->
-                row.partition() == range.partition()
-                    && row.row().position() > range.cutPosition()
-                    && row.row().position() <= range.knownPosition())
-            .anyMatch(row ->
-                pair.getClusters().stream()
-                    .flatMap(pair::streamRestores)
-                    .anyMatch(restore -> restore.hasErased(row.appliedAt())));
+        && pair.getClusters().stream().allMatch(cluster -> rows.hasApplied(cluster, row))
+        && pair.streamRestores(report.cluster())
+            .anyMatch(restore -> restore.hasErased(row.appliedAt()));
   }
 
   private static StoredRow toCopy(StoredRow row) {
