@@ -63,6 +63,8 @@ The alias depends on gocql's internals. A release without them falls back on tha
 
 ## Next steps
 
+- **Open bug:** a write that has been forwarded has only a relative timeout. After a cut link or a paused leader it can overwrite a later write through another server.
+  The leader must refuse it by an absolute deadline in the pair's agreed time, set by the CQL port with a margin for that clock's error. The test is in the known issues.
 - One thread serves about 40,000 look-ups or 115,000 writes a second. A server with many cores needs several, each with its own `Backend`.
 - Nothing was measured at full size. Above five servers, a port sends through a gateway until it is busy, which was tried only with six.
 - A contact point stays in its drivers' lists, so few contact points get more load than the others.

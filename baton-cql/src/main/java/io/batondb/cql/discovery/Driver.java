@@ -51,7 +51,7 @@ public enum Driver {
 
   /**
    * Returns for how long a request is held and retried. That is less than the driver's default
-   * timeout, so that a write which it has abandoned does not overwrite a later one.
+   * timeout, so that a write which it has abandoned is not sent again.
    */
   public Duration getTimeout() {
     return timeout;

@@ -133,6 +133,12 @@ final class CqlPair implements AutoCloseable {
     return result.out();
   }
 
+  void runLocalCommand(String commandLine) {
+    var arguments = new ArrayList<>(List.of(("local " + commandLine).split(" ", -1)));
+    arguments.add("--dir=" + processes.getDirectory());
+    CommandResult.execute(arguments).requireStatus(ExitStatus.OK);
+  }
+
   String fetchHttp(String server, String path) throws IOException, InterruptedException {
     try (HttpClient client =
         HttpClient.newBuilder().sslContext(createSslContext(OPERATOR)).build()) {

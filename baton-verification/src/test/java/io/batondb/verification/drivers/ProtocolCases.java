@@ -31,6 +31,7 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.batondb.cli.Polling;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
+import io.batondb.verification.simulation.ExpectedFailure;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -301,6 +302,33 @@ abstract class ProtocolCases {
       assertThat(following).failsWithin(CqlPair.TIMEOUT);
     }
     assertThat(execute(session, "SELECT step FROM framed WHERE id = 'late'")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the later write is overwritten")
+  void writeThatIsDelayedBetweenServersDoesNotOverwriteALaterOne() throws Exception {
+    String select = "SELECT note FROM framed WHERE id = 'delayed'";
+    String insert = "INSERT INTO framed (id, step, note) VALUES ('delayed', 1, '%s')";
+    execute(session, insert.formatted("first"));
+    try (CqlSession east = pair.openSession("east-1", OPERATOR)) {
+      pair.runLocalCommand("link east west --cut");
+      try {
+        var abandoned =
+            createBriefInsert("delayed")
+                .setQuery(insert.formatted("abandoned"))
+                .setPositionalValues(List.of());
+        assertThatThrownBy(() -> session.execute(abandoned))
+            .isInstanceOf(WriteTimeoutException.class);
+        execute(east, insert.formatted("later"));
+      } finally {
+        pair.runLocalCommand("link east west --heal");
+      }
+      // This write follows the abandoned one in its partition.
+      execute(session, "INSERT INTO framed (id, step) VALUES ('delayed', 2)");
+      assertThat(execute(east, select).one().getString(0))
+          .as("the later write is overwritten")
+          .isEqualTo("later");
+    }
   }
 
   private static SimpleStatement createBriefInsert(String id) {
