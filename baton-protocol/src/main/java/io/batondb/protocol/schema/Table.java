@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param changedVersion the catalog version of its last change other than a new column, or 0
  * @param drop null unless the table is dropped, and its rows are kept for {@code table undrop}
  * @param ttlChanges null if the time to live is as it was created
- * @param feedStartMillis the time before which its change feed has nothing, or 0 if the change
+ * @param feedStartMillis the time from which its change feed is complete, or 0 if the change
  *     retention is as it was created
  */
 public record Table(
@@ -69,7 +69,7 @@ public record Table(
   }
 
   /**
-   * Returns the time of the oldest change that the feed has, or a new one would have, at {@code
+   * Returns the time from which the feed has every change, or a new one would, at {@code
    * nowMillis}.
    */
   public long computeOldestChangeMillis(long nowMillis) {

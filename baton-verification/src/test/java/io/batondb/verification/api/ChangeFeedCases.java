@@ -119,8 +119,8 @@ abstract class ChangeFeedCases {
     runCommand("table set-change-retention " + plain + " 1h").requireStatus(ExitStatus.OK);
     client.put(plain, Map.of("parcel", "after"));
 
-    TestPair.waitUntil(() -> !runCommand("changes " + plain).out().isEmpty());
-    assertThat(runCommand("changes " + plain).out()).contains("after").hasLineCount(1);
+    TestPair.waitUntil(() -> runCommand("changes " + plain).out().contains("after"));
+    assertThat(runCommand("changes " + plain).out()).containsOnlyOnce("after");
   }
 
   @Test

@@ -272,7 +272,6 @@ final class ChangeFeedScenarioTest {
     simulation.runFor(Duration.ofSeconds(10));
     assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT))
         .hasMessageContaining("no change feed");
-    List<String> earlierChanges = timeline.listChanges(tableId);
 
     simulation.awaitResult(client.setChangeRetention(TABLE, Duration.ofSeconds(10)));
     List<String> optionalChanges = timeline.listChanges(tableId);
@@ -287,8 +286,7 @@ final class ChangeFeedScenarioTest {
     assertThat(describeChanges(awaitChanges(startConsumer(ChangeOptions.DEFAULT))))
         .containsAll(
             allChanges.stream().filter(change -> !optionalChanges.contains(change)).toList())
-        .isSubsetOf(allChanges)
-        .doesNotContainAnyElementsOf(earlierChanges);
+        .isSubsetOf(allChanges);
     assertCopy(startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
 
     simulation.awaitResult(client.setChangeRetention(TABLE, null));

@@ -27,7 +27,6 @@ final class FeedStartScenarioTest {
               null);
 
   @Test
-  @ExpectedFailure("the changes after the repair")
   void feedThatIsAddedUnderFastClocksReturnsLaterChangesOrAnError() {
     var client = new ClientCore(router, Simulation.PROGRESS_TIMEOUT);
     simulation.awaitResult(client.createTable(TABLE, RowKey.SCHEMA));

@@ -4,6 +4,7 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.ChangeRetention;
 import io.batondb.core.partition.replication.RemoteLeader;
+import io.batondb.core.partition.stream.RepairState;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.core.port.RowQuery;
@@ -261,7 +262,15 @@ public final class ReplicaFeed {
    */
   private void readOldest(
       Table table, FeedPosition position, long endPosition, int maxBytes, Consumer<Read> onRead) {
-    long startMillis = table.computeOldestChangeMillis(log.getHead().timeMillis());
+    long headMillis = log.getHead().timeMillis();
+    long startMillis =
+        headMillis - Objects.requireNonNull(table.schema().changeRetention()).toMillis();
+    // The start of an added feed only excuses a shorter log. It hides nothing, because it may be
+    // from a wrong clock.
+    long requiredMillis =
+        RepairState.isInFuture(table.feedStartMillis(), headMillis)
+            ? startMillis
+            : table.computeOldestChangeMillis(headMillis);
     long firstRowPosition = log.getState().getFirstPosition(table.id());
     long neededPosition =
         Math.max(
@@ -282,7 +291,9 @@ public final class ReplicaFeed {
                   .dropWhile(record -> record.getTimeMillis() < startMillis)
                   .toList();
           if (read.result().status() != Status.READ
-              || (!complete && retained.size() == read.records().size())) {
+              || (!complete
+                  && read.records().stream()
+                      .noneMatch(record -> record.getTimeMillis() < requiredMillis))) {
             onRead.accept(createTruncation(position));
           } else if (retained.isEmpty() && !read.records().isEmpty()) {
             onRead.accept(
