@@ -31,6 +31,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [All Active servers restart, and 4,000 direct clients](restart-storm.md)
 - [An audit of updates, range deletes, the change feed and backups](audit-updates-and-backup.md)
 - [Three more runs at full size, with the control](full-size-way-back.md)
+- [An audit of the CQL interface](audit-cql.md)
 - [Starved client machines](generator-cost.md)
 - [Earlier runs on separate machines](sizing-runs.md)
 
