@@ -15,10 +15,10 @@ Ten switchovers, 10 s apart, at the full load. Their rows have the median of the
 | One write, without role changes | 7: three round trips of 2 and an fsync. The control needs 47, with its pacing. | typical: 63 | slowest 1%: 206 | 1,053 | Of the median Active server's 6 cores: 20% computing, 27% in the kernel, 1% waiting for the disk, 6% withheld by the host, 43% idle. In the leader, a write waits 11 for its round, 8 for a follower and 2 for its fsync. | Starved hosts: a tenth of the servers lost over 1.8 cores. The control's p99 was 202. |
 | From the request to the command's end | 400: three rounds of markers, the first commit and the pause | | | 3,800 (4,800) | Rounds of markers, while writes flow. | Not examined. |
 | The fence is committed in a server's partitions | 3: a round trip and an fsync | 15 (28) | 24 (41) | 35 (79) | Waiting for a round, and for followers. | Another server each time. |
-| A target server has applied its fences | 38: one way, and a commit | 70 (117) | 84 (164) | 123 (285) | Waiting for the link and for followers. | The same. In two of ten, one server took over 100 longer. |
+| A target server has applied its fences | 38: one way, and a commit | 70 (117) | 84 (164) | 123 (285) | Waiting for the link and for followers. | The same. In three of ten, the slowest drain alone took over 100. |
 | A server has the promotion | 110: the above, and a round trip of the role store | 226 (373) | 254 (404) | 258 (410) | Waiting for the last drain, and 80 for the role store. | The other cluster's servers, one way later. |
 | A target server has answered its held writes | 125 | 298 (459) | 322 (489) | 362 (520) | Committing the backlog, [oldest first](backlog-order.md). | Mostly another server each time. |
-| Each client machine's longest write | 149: the promotion, a commit and the way back | 419 (547) | 460 (564) | **588 (2,205)** | Of the median client machine's 4 cores: 15% computing, 19% in the kernel, 6% withheld, 54% idle. | One client machine, whose host withheld 2.6 of its 4 cores, was last in seven of ten. The other 39 had 509 (591). |
+| Each client machine's longest write | 149: the promotion, a commit and the way back | 419 (547) | 460 (564) | **588 (2,205)** | Of the median client machine's 4 cores: 15% computing, 19% in the kernel, 6% withheld, 54% idle. | One client machine, whose host withheld 2.6 of its 4 cores, was last in six of ten. The other 39 had 509 (591). |
 
 ## The runs
 
