@@ -35,7 +35,7 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 9402452, `6ab47c3` | A change feed skipped changes without an error. | A cursor that had read no record had no checksum. A recovery emptied the stream, which grew past the position again. | The first cursor has a checksum. One of a `copy` still gets it only with its first record. | `ChangeFeedScenarioTest#firstCursor*` |
 | 9401819, `6ab47c3` | All three replicas had damaged rows. | A wrong fault: it did not see its own damage in rows without a checkpoint, and so damaged the last intact copy. | It asks the running server too. | |
 | 9404451, `6ab47c3` | A load resumed before a committed chunk. | A wrong check. The report covered the chunk, but the checks moved its cut to the end of the seed's log, whose last entry another leader had replaced. | **Open.** Stopping the cut before such an entry failed 1 of 400 other seeds, since the checks then take the seed's own row for lost. | |
-| 9604226, `7dc9cba` | A receipt pointed to another row. | Probably a wrong check: a recovery's seed applied an entry that another leader had replaced, and began to fetch a snapshot of the other cluster 50 ms later. That the write survived is not verified. | **Open.** | |
+| 9604226, `7dc9cba` | A receipt pointed to another row. | A wrong check. A recovery's seed applied entries that another leader had replaced, and the check took them for the stream. The trace shows that the seed then installed the other cluster's snapshot, which has the write, before it accepted any. | **Open.** | |
 | 9604593, `7dc9cba` | A backup had no restorable time in one partition. | Not diagnosed. The run had wrong clocks, and `recover --allow-empty` of that partition. | **Open.** | |
 | 126, with all features | A recovery never ended. | Its empty seed was on a draining server, and the balancer moved it before the replica existed. A partition without joining servers counted as one that shrinks. | The placement of a partition under recovery stays. | `RecoveryScenarioTest#drainDoesNotMove*` |
 | 1052, with all features | A backup never continued after a gap. | Wrong clocks moved the leadership every 10 s, and each one began the wait for the other cluster's leader again. | The server keeps the start of that wait. | `BackupScenarioTest#backupContinuesAfterAGap*` |
@@ -116,7 +116,7 @@ Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 64
 
 - Freeze the protocol for an hour, and sweep that commit. Fourteen threads run 3,000 seeds with accidents in 4.5 minutes.
 - Diagnose seed 9604593.
-- Seeds 9404451 and probably 9604226 need checks that tell the two sides of a fork apart, instead of one cut.
+- Seeds 9404451 and 9604226 need checks that tell the two sides of a fork apart, instead of one cut.
 - Give the cursor of a `copy` a checksum, so that a recovery during the copy cannot go unnoticed.
 - In seed 9401819, a restart made three damaged replicas look intact until the next read, and a switchover to their cluster was allowed. Store the mark of damage.
 - Two servers with wrong clocks pass a leadership back and forth every 10 s.
