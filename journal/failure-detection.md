@@ -91,6 +91,18 @@ A failed server's partitions can go only to their other replicas. Those do not p
 **The worst gap was a timeout of 240 ms.** The limit doubles for 10 s after another server was impaired or had a reduced share, which on these hosts is always. That rule protects a successor with long queues, but the tick that sends a probe
 does not wait in them. An overdue probe now keeps the limit of 120 ms. In the simulator, a pause 8 s after another one costs under 250 ms instead of 320.
 
+The same run afterwards, on other machines with as much steal:
+
+| `29ae9096`, ms | target | suspected by both followers | elected | longest write |
+| --- | --- | --- | --- | --- |
+| killed | 250 | 183; 164; 109 | 236; 236; 155 | 588; 410; 269 |
+| paused | 400 | 212; 185; 227 | 271; 231; 275 | 304; 308; 448 |
+| stopped gracefully | 100 | | | under 100; under 100; 184 |
+
+Ten switchovers had a median of 332 and a worst wait of 421 in the first run, and 345 and 568 in the second. The two worst were towards a server that lost 23% of its time. No write failed or was lost.
+
+**A kill still misses its target.** The sockets close 80 to 180 ms after it. The two remaining servers then need each other for every commit, with half as much load again and the backlog.
+
 | not built | why |
 | --- | --- |
 | A second process that shares the server's memory, so that a kill closes the sockets before the memory is freed | It would save about 130 ms, and needs `clone` from Java. |
