@@ -207,7 +207,11 @@ final class PackedRunTest {
     flushNewKeys(1);
     setRetentions(new Retention(rule, 0, 0));
     flushNewKeys(UNPACKING_FLUSH_COUNT - 1);
-    driver.runUntil(() -> getMetrics().maxWindowRunCount() == 1);
+    // The metrics may still be those of the first flush, which has one packed run.
+    driver.runUntil(() -> {
+      RowStoreMetrics.Disk metrics = getMetrics();
+      return metrics.runCount() >= TABLE_COUNT && metrics.maxWindowRunCount() == 1;
+    });
     // No compaction fits, so only a window can be dropped.
     disk.setCapacityBytes(disk.getUsedBytes() + 10_000);
 
