@@ -39,9 +39,10 @@ The alias depends on gocql's internals. A release without them falls back on tha
 | Only the contacted cluster is shown | both, as one or as two data centers | As one, half of the requests cross the regions twice. gocql uses both even as two. The price is a new session after a forced failover. |
 | Local servers have their own loopback addresses | distinct ports | Node.js reads no port from `system.peers`, and gocql treats hosts with one address as equal. |
 | A server that has returned is removed and added | `DOWN` and `UP` | gocql sleeps 10 s after `UP` for a release x.0, and Python acts on `NEW_NODE` only within 10 s. Both events are sent. |
-| The timeout follows `DRIVER_NAME` | 1.8 s for all | Python and Node.js can then wait through a slow switchover. |
+| The timeout follows `DRIVER_NAME` | 1.6 s for all | Python and Node.js can then wait through a slow switchover. |
 | The timeout includes a pause of the CQL thread | the driver's timestamp | That would trust the application's clock. |
 | An expired request closes its connection | only backdate the requests of the 200 ms after a pause | An audit overwrote 1,491 of 8,000 acknowledged rows that way: the backlog took longer to read, and a second pause hid the first. |
+| A write has a deadline in the agreed time, which the leader checks | the relative timeout of other writes | That omits the network and a paused receiver. An audit saw timed-out writes overwrite later ones after a cut link and after a leader's pause. Wall clocks would let one wrong clock refuse all writes. |
 | A table in a keyspace is named `KEYSPACE.TABLE` | a field of `Table` | Every other interface, links and backups work unchanged. |
 | `DROP KEYSPACE` drops table by table | one change | Each drop keeps its guard against late attempts, and its `undrop`. |
 
@@ -63,8 +64,7 @@ The alias depends on gocql's internals. A release without them falls back on tha
 
 ## Next steps
 
-- **Open bug:** a write that has been forwarded has only a relative timeout. After a cut link or a paused leader it can overwrite a later write through another server.
-  The leader must refuse it by an absolute deadline in the pair's agreed time, set by the CQL port with a margin for that clock's error. The test is in the known issues.
+- A write that waits between the driver and its server, or whose server crashes, can still follow the next one. Only the driver's own timestamp could order those.
 - One thread serves about 40,000 look-ups or 115,000 writes a second. A server with many cores needs several, each with its own `Backend`.
 - Nothing was measured at full size. Above five servers, a port sends through a gateway until it is busy, which was tried only with six.
 - A contact point stays in its drivers' lists, so few contact points get more load than the others.

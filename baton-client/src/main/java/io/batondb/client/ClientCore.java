@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCore {
   private final Router router;
   private final Duration timeout;
+  private final long maxDeadlineNanos;
   private final TableResolver tables;
   private final TableResolver invalidRowResolver;
   private final LossTracker losses;
@@ -72,6 +73,7 @@ public final class ClientCore {
     this.tracer = tracer;
     this.router = router;
     this.timeout = timeout;
+    maxDeadlineNanos = Router.NO_DEADLINE;
     tables = new TableResolver(router);
     invalidRowResolver = new TableResolver(router);
     losses = new LossTracker(router);
@@ -80,9 +82,10 @@ public final class ClientCore {
     reservePageBytes = byteCount -> {};
   }
 
-  private ClientCore(ClientCore source, Duration timeout, LongConsumer reservePageBytes) {
+  private ClientCore(ClientCore source, long maxDeadlineNanos, LongConsumer reservePageBytes) {
     router = source.router;
-    this.timeout = timeout;
+    timeout = source.timeout;
+    this.maxDeadlineNanos = maxDeadlineNanos;
     tables = source.tables;
     invalidRowResolver = source.invalidRowResolver;
     losses = source.losses;
@@ -97,12 +100,16 @@ public final class ClientCore {
    * they keep or decode them. A {@link BatonException} from it fails the read.
    */
   public ClientCore withPageBudget(LongConsumer reserveBytes) {
-    return new ClientCore(this, timeout, reserveBytes);
+    return new ClientCore(this, maxDeadlineNanos, reserveBytes);
   }
 
-  /** Returns a view of this client whose operations each retry for {@code otherTimeout}. */
-  public ClientCore withTimeout(Duration otherTimeout) {
-    return new ClientCore(this, otherTimeout, reservePageBytes);
+  /** Returns a view of this client whose operations all end by {@code deadlineNanos}. */
+  public ClientCore withDeadline(long deadlineNanos) {
+    return new ClientCore(this, deadlineNanos, reservePageBytes);
+  }
+
+  private long computeDeadline() {
+    return Math.min(router.computeDeadline(timeout), maxDeadlineNanos);
   }
 
   public CompletableFuture<Receipt> put(String table, Map<String, ?> row) {
@@ -120,7 +127,7 @@ public final class ClientCore {
 
   public CompletableFuture<List<WriteResult>> putAll(
       String table, List<? extends Map<String, ?>> rows) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     return Futures.collectResults(writeRows(table, rows, TableHandle::encodePut))
         .thenCompose(results -> losses.rejectLostReceipts(results, deadlineNanos));
   }
@@ -162,8 +169,7 @@ public final class ClientCore {
   /** Writes mutations that the caller has encoded, and returns a future for each. */
   public List<CompletableFuture<Receipt>> writeMutations(List<Mutation> mutations) {
     List<CompletableFuture<Receipt>> results = createResults(mutations.size());
-    writers.submitMutations(
-        mutations::get, results, readStartNanos(), router.computeDeadline(timeout));
+    writers.submitMutations(mutations::get, results, readStartNanos(), computeDeadline());
     return results;
   }
 
@@ -182,7 +188,7 @@ public final class ClientCore {
     List<CompletableFuture<Receipt>> results = createResults(rows.size());
     var call =
         new TableWriter.Call(
-            rows, columns, encodeRow, results, readStartNanos(), router.computeDeadline(timeout));
+            rows, columns, encodeRow, results, readStartNanos(), computeDeadline());
     TableWriter writer = tableWriters.get(table);
     if (writer == null) {
       writer =
@@ -264,8 +270,7 @@ public final class ClientCore {
 
   /** Returns a reader of encoded rows of {@code table}, whose timeout starts now. */
   public RangeReader createRangeReader(TableHandle table) {
-    return new RangeReader(
-        router, table, ReadOptions.STRONG, router.computeDeadline(timeout), reservePageBytes);
+    return new RangeReader(router, table, ReadOptions.STRONG, computeDeadline(), reservePageBytes);
   }
 
   private CompletableFuture<Page> readPage(
@@ -273,7 +278,7 @@ public final class ClientCore {
       Collection<String> columns,
       Function<RowCodec, RowRange> createRange,
       ReadOptions options) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     Function<TableHandle, CompletableFuture<Page>> readTable =
         handle ->
             new PageReader(
@@ -314,7 +319,7 @@ public final class ClientCore {
    * columns}. The result may still lack a column. Fails with NOT_FOUND.
    */
   public CompletableFuture<TableHandle> resolveTable(String table, Collection<String> columns) {
-    return resolveTable(table, columns, TableResolver.NO_TABLE_ID, router.computeDeadline(timeout));
+    return resolveTable(table, columns, TableResolver.NO_TABLE_ID, computeDeadline());
   }
 
   private CompletableFuture<TableHandle> resolveTable(
@@ -339,11 +344,11 @@ public final class ClientCore {
   public CompletableFuture<Table> createTable(String name, TableSchema schema, Caller caller) {
     Message request =
         AdminRequest.attributeToCaller(new AdminRequest.CreateTable(name, schema), caller);
-    return callForTable(name, (AdminRequest) request, router.computeDeadline(timeout));
+    return callForTable(name, (AdminRequest) request, computeDeadline());
   }
 
   public CompletableFuture<Table> addColumn(String table, Column column) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
             callForTable(table, new AdminRequest.AddColumn(found.id(), column), deadlineNanos));
@@ -358,7 +363,7 @@ public final class ClientCore {
    * Like {@link #dropTable(String)}. The table can be restored for {@code keep}, which may be zero.
    */
   public CompletableFuture<Table> dropTable(String table, Duration keep) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
             Futures.callAdmin(
@@ -372,7 +377,7 @@ public final class ClientCore {
   /** See {@link AdminRequest.SetTtl}. */
   public CompletableFuture<Table> setTtl(
       String table, @Nullable Duration ttl, @Nullable String column) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     Long ttlMicros = ttl == null ? null : ttl.toNanos() / 1000;
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
@@ -382,7 +387,7 @@ public final class ClientCore {
 
   /** Completes once the feed has every later write. A null {@code retention} removes the feed. */
   public CompletableFuture<Table> setChangeRetention(String table, @Nullable Duration retention) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     Long retentionMillis = retention == null ? null : retention.toMillis();
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
@@ -399,7 +404,7 @@ public final class ClientCore {
 
   /** Restores the latest dropped {@code table} as {@code newName}. */
   public CompletableFuture<Table> undropTable(String table, String newName) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     return fetchCatalog(deadlineNanos)
         .thenCompose(catalog ->
             callForTable(
@@ -410,7 +415,7 @@ public final class ClientCore {
 
   /** Removes the rows of the latest dropped {@code table} for good, and returns it. */
   public CompletableFuture<Table> purgeTable(String table) {
-    long deadlineNanos = router.computeDeadline(timeout);
+    long deadlineNanos = computeDeadline();
     return fetchCatalog(deadlineNanos)
         .thenApply(catalog -> catalog.getDroppedTable(table))
         .thenCompose(found ->
@@ -420,15 +425,15 @@ public final class ClientCore {
   }
 
   public CompletableFuture<List<Table>> listDroppedTables() {
-    return fetchCatalog(router.computeDeadline(timeout)).thenApply(Catalog::droppedTables);
+    return fetchCatalog(computeDeadline()).thenApply(Catalog::droppedTables);
   }
 
   public CompletableFuture<Table> getTable(String table) {
-    return fetchTable(table, router.computeDeadline(timeout));
+    return fetchTable(table, computeDeadline());
   }
 
   public CompletableFuture<List<Table>> listTables() {
-    return fetchCatalog(router.computeDeadline(timeout)).thenApply(Catalog::tables);
+    return fetchCatalog(computeDeadline()).thenApply(Catalog::tables);
   }
 
   /**
@@ -445,7 +450,7 @@ public final class ClientCore {
             router,
             new AdminRequest.GetStatus(),
             AdminRequest.StatusResponse.class,
-            router.computeDeadline(timeout))
+            computeDeadline())
         .thenApply(AdminRequest.StatusResponse::status);
   }
 
@@ -474,7 +479,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<List<LossReport>> getLossReports() {
-    return losses.fetchReports(router.computeDeadline(timeout));
+    return losses.fetchReports(computeDeadline());
   }
 
   public CompletableFuture<Boolean> isLost(Receipt receipt) {

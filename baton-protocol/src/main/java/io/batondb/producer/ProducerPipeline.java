@@ -414,7 +414,8 @@ public final class ProducerPipeline {
         pending.write.catalogVersion(),
         pending.createBatch(producer, previous, confirmed),
         TimedRequest.computeTimeoutMillis(
-            pending.deadlineNanos, router.getScheduler().getNanoTime()));
+            pending.deadlineNanos, router.getScheduler().getNanoTime()),
+        router.toAgreedDeadline(pending.deadlineNanos));
   }
 
   /** {@code attempt} is null for a hedge, whose failure causes no retry. */

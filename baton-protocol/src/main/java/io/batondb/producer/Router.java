@@ -10,6 +10,7 @@ import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.RelayRequest;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Catalog;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ public final class Router {
   private final OperationSet operations;
   private final PairConnections connections;
   private final BulkRamp bulkRamp;
+  private @Nullable LongSupplier agreedMillis;
   private long writeDestinationVersion = -1;
   private @Nullable Destination writeDestination;
 
@@ -119,6 +122,25 @@ public final class Router {
   /** Replaces the seeds. They are dialed whenever no server is connected. */
   public void setSeeds(List<String> nextSeeds) {
     connections.setSeeds(nextSeeds);
+  }
+
+  /**
+   * Lets leaders refuse each write after its deadline, wherever it has been delayed. {@code
+   * getAgreedMillis} must follow the agreed time of the pair's servers.
+   */
+  public void enforceWriteDeadlines(LongSupplier getAgreedMillis) {
+    agreedMillis = getAgreedMillis;
+  }
+
+  /** Returns the {@link WriteRequest#deadlineMillis} for {@code deadlineNanos}. */
+  long toAgreedDeadline(long deadlineNanos) {
+    if (agreedMillis == null || deadlineNanos == NO_DEADLINE) {
+      return WriteRequest.NO_DEADLINE;
+    }
+    // In this order, a pause between the two readings only makes the deadline earlier.
+    long nowMillis = agreedMillis.getAsLong();
+    return Math.max(
+        1, nowMillis + TimeUnit.NANOSECONDS.toMillis(deadlineNanos - scheduler.getNanoTime()));
   }
 
   /** Connects to the seeds. */

@@ -3,6 +3,7 @@ package io.batondb.server;
 import com.sun.management.OperatingSystemMXBean;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.common.TimeSource;
 import io.batondb.core.control.port.Disk;
 import io.batondb.core.message.PeerMessages;
 import io.batondb.core.node.Gateway;
@@ -56,6 +57,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerInstance implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerInstance.class);
+  private static final Duration TIME_PUBLISH_INTERVAL = Duration.ofMillis(200);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(7);
 
   private final ServerConfig config;
@@ -170,6 +172,8 @@ final class ServerInstance implements Disk {
         view -> gatewayRuntime.getScheduler().execute(() -> gateway.setServerView(view)));
     if (cql != null) {
       created.addViewListener(cql::setServerView);
+      CqlServer port = cql;
+      scheduler.execute(() -> publishAgreedTime(created, port));
     }
     scheduler.execute(() ->
         created.followClientPercent(percent ->
@@ -205,6 +209,14 @@ final class ServerInstance implements Disk {
           "the certificate in tlsDirectory=%s is for a server of pair=%s, but the role store holds pair=%s",
           config.tlsDirectory(), certificatePair, pairName);
     }
+  }
+
+  private void publishAgreedTime(Node source, CqlServer port) {
+    TimeSource clock = source.findClock();
+    if (clock != null && clock.isSynchronized()) {
+      port.setAgreedTime(clock.getTimeMicros());
+    }
+    runtime.getScheduler().schedule(TIME_PUBLISH_INTERVAL, () -> publishAgreedTime(source, port));
   }
 
   private @Nullable CqlServer startCql(TransportSecurity security) {

@@ -6,11 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The drivers whose differences matter. See journal/cql-drivers.md. */
 public enum Driver {
-  JAVA(Duration.ofMillis(1800), Departure.REMOVAL),
+  JAVA(Duration.ofMillis(1600), Departure.REMOVAL),
   NODE(Duration.ofSeconds(11), Departure.REMOVAL),
   PYTHON(Duration.ofSeconds(9), Departure.REFUSAL),
-  GO(Duration.ofMillis(1800), Departure.ALIAS),
-  OTHER(Duration.ofMillis(1800), Departure.REFUSAL);
+  GO(Duration.ofMillis(1600), Departure.ALIAS),
+  OTHER(Duration.ofMillis(1600), Departure.REFUSAL);
 
   /** What makes a driver leave a stopping server without failing a request. */
   public enum Departure {
@@ -51,7 +51,7 @@ public enum Driver {
 
   /**
    * Returns for how long a request is held and retried. That is less than the driver's default
-   * timeout, so that a write which it has abandoned is not sent again.
+   * timeout, so that a write which it has abandoned does not overwrite a later one.
    */
   public Duration getTimeout() {
     return timeout;

@@ -3,7 +3,6 @@ package io.batondb.cql.server;
 import com.datastax.oss.protocol.internal.response.Event;
 import io.batondb.client.ClientCore;
 import io.batondb.client.TableHandle;
-import io.batondb.cql.discovery.Driver;
 import io.batondb.cql.schema.SchemaChanges;
 import io.batondb.cql.statement.Statements;
 import io.batondb.cql.syntax.Statement;
@@ -37,7 +36,7 @@ final class Backend {
       Consumer<List<Event>> onSchemaEvents) {
     this.router = router;
     this.onSchemaEvents = onSchemaEvents;
-    core = new ClientCore(router, Driver.OTHER.getTimeout());
+    core = new ClientCore(router, Request.MAX_TIMEOUT);
     plans = new PlanCache(preparedBytes);
     pairName = serverView.roles().pairName();
     catalog = serverView.catalog();

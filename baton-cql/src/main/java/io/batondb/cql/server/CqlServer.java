@@ -71,6 +71,11 @@ public final class CqlServer implements AutoCloseable {
   private @Nullable PeerDirectory directory;
   private @Nullable Backend backend;
   private @Nullable Long drainStartNanos;
+
+  /** The agreed time less {@link System#nanoTime}. It starts from the wall clock. */
+  private volatile long timeOffsetMicros =
+      System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
+
   private long resolvedNanos;
   private int connectionCount;
   private boolean ticking;
@@ -159,6 +164,11 @@ public final class CqlServer implements AutoCloseable {
     });
   }
 
+  /** Receives this server's agreed time, which the caller has just read. */
+  public void setAgreedTime(long timeMicros) {
+    timeOffsetMicros = timeMicros - System.nanoTime() / 1000;
+  }
+
   public void receiveNotice(CqlNotice notice) {
     scheduler.execute(() -> {
       if (directory != null && view != null && view.roles().pairId().equals(notice.pairId())) {
@@ -245,6 +255,7 @@ public final class CqlServer implements AutoCloseable {
           new Router(
               List.of(Objects.requireNonNull(self).address()), scheduler, runtime.getTransport());
       router.requirePair(current.roles().pairId());
+      router.enforceWriteDeadlines(() -> (System.nanoTime() / 1000 + timeOffsetMicros) / 1000);
       router.setPathChoice(PathChoice.BY_CLUSTER_SIZE);
       backend = new Backend(router, current, limits.preparedBytes(), this::sendEvents);
     }

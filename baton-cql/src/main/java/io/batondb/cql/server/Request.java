@@ -8,6 +8,7 @@ import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
+import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
 import com.datastax.oss.protocol.internal.response.result.DefaultRows;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
@@ -43,7 +44,14 @@ final class Request {
 
   private static final String RECEIPT_KEY = "baton-receipt";
 
-  private static final Duration MAX_TIMEOUT = Duration.ofMinutes(1);
+  static final Duration MAX_TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * For this long after its timeout, a leader may still admit a write: 100 ms because a batch has
+   * the deadline of its last row, and 250 ms for the difference between two servers' agreed times.
+   */
+  private static final Duration ADMISSION_MARGIN = Duration.ofMillis(350);
+
   private static final int OVERHEAD_BYTES = 1024;
   private static final Message NO_ROWS =
       com.datastax.oss.protocol.internal.response.result.Void.INSTANCE;
@@ -117,8 +125,14 @@ final class Request {
     return timeout.minusNanos(System.nanoTime() - startNanos);
   }
 
+  /** In this order, a pause between the two readings only makes the deadline earlier. */
+  private long computeDeadline() {
+    long nowNanos = backend.getRouter().getScheduler().getNanoTime();
+    return nowNanos + getRemainingTime().toNanos();
+  }
+
   private ClientCore getClient() {
-    return backend.getCore().withTimeout(getRemainingTime()).withPageBudget(this::reserveBytes);
+    return backend.getCore().withDeadline(computeDeadline()).withPageBudget(this::reserveBytes);
   }
 
   /** A read may outlive its request, if another read of that request has failed. */
@@ -195,10 +209,7 @@ final class Request {
       case Plan.Use use -> useKeyspace(use.keyspace());
       case Plan.SchemaChange change ->
           continueWith(
-              new SchemaChanges(
-                      backend.getRouter(),
-                      session.getCaller(),
-                      backend.getRouter().computeDeadline(getRemainingTime()))
+              new SchemaChanges(backend.getRouter(), session.getCaller(), computeDeadline())
                   .runStatement(change.statement()),
               result -> respond(result.message(), Map.of(), result.warnings()));
     }
@@ -271,8 +282,18 @@ final class Request {
         rows.data());
   }
 
+  /** An unknown outcome is reported only once the write cannot follow the caller's next one. */
   private void respond(Message message) {
-    respond(message, Map.of(), List.of());
+    Duration delay =
+        message instanceof WriteTimeout ? getRemainingTime().plus(ADMISSION_MARGIN) : Duration.ZERO;
+    if (delay.isPositive()) {
+      backend
+          .getRouter()
+          .getScheduler()
+          .schedule(delay, () -> respond(message, Map.of(), List.of()));
+    } else {
+      respond(message, Map.of(), List.of());
+    }
   }
 
   private void respond(Message message, Map<String, ByteBuffer> payload, List<String> warnings) {

@@ -34,6 +34,7 @@ final class PartitionFormats {
   private static final ProducerId.Kind[] PRODUCER_KINDS = ProducerId.Kind.values();
 
   private static final int REQUEST_TIMEOUT = 1;
+  private static final int WRITE_DEADLINE = 2;
 
   private static final int RESPONSE_DUPLICATE = 1;
   private static final int RESPONSE_OBSOLETE_SEQUENCE = 1 << 1;
@@ -43,7 +44,11 @@ final class PartitionFormats {
   private PartitionFormats() {}
 
   static void writeWriteRequest(WriteRequest request, ByteBuf buffer) {
-    writeOptions(request, buffer);
+    boolean hasDeadline = request.deadlineMillis() != WriteRequest.NO_DEADLINE;
+    writeOptions(request, hasDeadline ? WRITE_DEADLINE : 0, buffer);
+    if (hasDeadline) {
+      Varints.writeLong(request.deadlineMillis(), buffer);
+    }
     Varints.writeInt(request.partition(), buffer);
     Varints.writeLong(request.epoch(), buffer);
     Varints.writeLong(request.catalogVersion(), buffer);
@@ -51,29 +56,30 @@ final class PartitionFormats {
   }
 
   static WriteRequest readWriteRequest(ByteBuf buffer) {
-    int timeoutMillis = readOptions(buffer);
+    int flags = Varints.readFlags(buffer, REQUEST_TIMEOUT | WRITE_DEADLINE);
+    int timeoutMillis = readTimeout(flags, buffer);
+    long deadlineMillis =
+        (flags & WRITE_DEADLINE) == 0 ? WriteRequest.NO_DEADLINE : Varints.readLong(buffer);
     return new WriteRequest(
         Varints.readInt(buffer),
         Varints.readLong(buffer),
         Varints.readLong(buffer),
         BatchFormat.readBatch(buffer, /* baseMillis= */ 0, /* shareArray= */ false),
-        timeoutMillis);
+        timeoutMillis,
+        deadlineMillis);
   }
 
-  /** Writes the flags and the optional fields of a request. */
-  private static void writeOptions(TimedRequest request, ByteBuf buffer) {
+  /** Writes the flags of a request, and its timeout. */
+  private static void writeOptions(TimedRequest request, int otherFlags, ByteBuf buffer) {
     boolean hasTimeout = request.timeoutMillis() != TimedRequest.NO_TIMEOUT;
-    Varints.writeInt(hasTimeout ? REQUEST_TIMEOUT : 0, buffer);
+    Varints.writeInt(otherFlags | (hasTimeout ? REQUEST_TIMEOUT : 0), buffer);
     if (hasTimeout) {
       Varints.writeInt(request.timeoutMillis(), buffer);
     }
   }
 
-  /** Returns the timeout. */
-  private static int readOptions(ByteBuf buffer) {
-    return Varints.readFlags(buffer, REQUEST_TIMEOUT) == 0
-        ? TimedRequest.NO_TIMEOUT
-        : Varints.readInt(buffer);
+  private static int readTimeout(int flags, ByteBuf buffer) {
+    return (flags & REQUEST_TIMEOUT) == 0 ? TimedRequest.NO_TIMEOUT : Varints.readInt(buffer);
   }
 
   static void writeSalvageResponse(SalvageRequest.Response response, ByteBuf buffer) {
@@ -172,7 +178,7 @@ final class PartitionFormats {
   }
 
   static void writeReadRequest(ReadRequest request, ByteBuf buffer) {
-    writeOptions(request, buffer);
+    writeOptions(request, 0, buffer);
     Varints.writeInt(request.partition(), buffer);
     Varints.writeLong(request.catalogVersion(), buffer);
     Varints.writeInt(request.tableId(), buffer);
@@ -185,7 +191,7 @@ final class PartitionFormats {
   }
 
   static ReadRequest readReadRequest(ByteBuf buffer) {
-    int timeoutMillis = readOptions(buffer);
+    int timeoutMillis = readTimeout(Varints.readFlags(buffer, REQUEST_TIMEOUT), buffer);
     return new ReadRequest(
         Varints.readInt(buffer),
         Varints.readLong(buffer),

@@ -93,6 +93,16 @@ class MessageCodecTest {
   }
 
   @Test
+  void keepsTheEncodingOfADeadlineThroughAGateway() {
+    var producer = new ProducerId(ProducerId.Kind.CLIENT, 4, 5);
+    var batch = new Batch(producer, 6, 7, 6, 10, new RowBlock(new byte[] {0, 13, 14, 0}, 1, 2, 1));
+    WriteRequest forwarded =
+        new WriteRequest(1, 1, 3, batch, 20, 127).withEpoch(2).withTimeoutMillis(15);
+    assertThat(HexFormat.of().formatHex(encode(forwarded)))
+        .isEqualTo("0014030f7f010203" + "0008%016x070a020d0e".formatted(5));
+  }
+
+  @Test
   void rejectsEveryTruncationAndExtension() {
     var messages = new RandomMessages(2);
     for (Class<?> type : RandomMessages.TYPES) {

@@ -31,7 +31,6 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.batondb.cli.Polling;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
-import io.batondb.verification.simulation.ExpectedFailure;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -305,7 +304,6 @@ abstract class ProtocolCases {
   }
 
   @Test
-  @ExpectedFailure("the later write is overwritten")
   void writeThatIsDelayedBetweenServersDoesNotOverwriteALaterOne() throws Exception {
     String select = "SELECT note FROM framed WHERE id = 'delayed'";
     String insert = "INSERT INTO framed (id, step, note) VALUES ('delayed', 1, '%s')";
@@ -325,9 +323,7 @@ abstract class ProtocolCases {
       }
       // This write follows the abandoned one in its partition.
       execute(session, "INSERT INTO framed (id, step) VALUES ('delayed', 2)");
-      assertThat(execute(east, select).one().getString(0))
-          .as("the later write is overwritten")
-          .isEqualTo("later");
+      assertThat(execute(east, select).one().getString(0)).isEqualTo("later");
     }
   }
 

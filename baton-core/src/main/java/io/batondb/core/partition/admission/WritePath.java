@@ -206,7 +206,9 @@ public final class WritePath {
   private boolean tryPassRoles(HeldWrites.Write write, long nowNanos) {
     WriteRequest request = write.request();
     Responder responder = write.responder();
-    if (request.isExpiredAfter(write.queuedNanos() + nowNanos - write.arrivedAtNanos())) {
+    if (request.isExpiredAfter(write.queuedNanos() + nowNanos - write.arrivedAtNanos())
+        || (request.deadlineMillis() != WriteRequest.NO_DEADLINE
+            && context.getTimeMicros() / 1000 >= request.deadlineMillis())) {
       responder.failExpired(request);
       return false;
     }
