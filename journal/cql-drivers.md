@@ -65,6 +65,9 @@ The alias depends on gocql's internals. A release without them falls back on tha
 ## Next steps
 
 - A write that waits between the driver and its server, or whose server crashes, can still follow the next one. Only the driver's own timestamp could order those.
+- Look-ups reach 2.6 to 2.9 times Cassandra's rate, against a target of 3. The driver's three threads then take 2.8 cores, so run both systems with `CONNECTION_COUNT=2` first.
+  The rates precede the deadline of writes.
+- The deadline has no simulator scenario, and no test in which a paused leader resumes as the leader.
 - One thread serves about 40,000 look-ups or 115,000 writes a second. A server with many cores needs several, each with its own `Backend`.
 - Nothing was measured at full size. Above five servers, a port sends through a gateway until it is busy, which was tried only with six.
 - A contact point stays in its drivers' lists, so few contact points get more load than the others.
