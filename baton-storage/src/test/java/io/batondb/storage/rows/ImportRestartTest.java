@@ -212,6 +212,11 @@ final class ImportRestartTest extends RunCopyTestBase {
 
   @Test
   void outdatedIndexTakesNoFileOfTheManifest() throws IOException {
+    // With the short erasure delay, a compaction could take the file out of the manifest.
+    receiver.close();
+    receiver =
+        new StoreDriver(
+            receiverDirectory, new RowStoreSettings(48 << 10, 1 << 20, 2, 3), _ -> receiverDisk);
     writeRows(40, sender);
     RowStore.Snapshot snapshot = openSnapshot();
     List<RunInfo> runs = listRuns(snapshot, 0);
