@@ -44,6 +44,24 @@ Each server both sent and received. Latencies are of `CopyClient.java`, over thr
 A leadership's move costs look-ups more than writes: in such seconds their p99 was 140 to 370 ms, against 50 to 120. The new leader's files were not cached, which is the likely cause.
 Moves, listings and deletions came 40 times as often as they would with replicas of 29 GB.
 
+### Without a network or a disk
+
+The same turns on a quiet machine of 32 cores, over loopback and on a tmpfs: three servers with 60,000 writes and 6,000 look-ups a second. One run, with three turns each.
+
+| | limit; mean of the three servers, in MB/s | write p50; p99 in ms | p99 of each turn | look-up p99 |
+| --- | --- | --- | --- | --- |
+| no copy | 2; 1 | 4.7; 12.6 | 9 to 19 | 12.9 |
+| the old lane and I/O | 250; 162 | 6.0; 19.7 | 12 to 24 | 22.8 |
+| both changes | 250; 166 | 5.9; 12.0 | 9 to 14 | 14.1 |
+| the old lane and I/O | 500; 308 | 7.2; 18.2 | 16 to 20 | 20.2 |
+| both changes | 500; 328 | 6.9; 15.1 | 13 to 16 | 16.2 |
+
+Here the changes do lower the p99, and at 328 MB/s it is 20% above this run's baseline. That **does not show the aims met**: the rate was fixed, and three other runs had baselines of 8.7 to 10.6 ms.
+The p50 still rises by 26 to 47%, for a reason that was not found. The throttle would take that for a cost, and slow the copies.
+
+Those three runs were of `TMPDIR=/dev/shm benchmarks/replica-copies 4 60000` on `bda825a6`, with its throttle. A drain sent 112 to 130 MB/s per sender, and raised the p99 to 15.7 to 19.1 ms.
+**The three runs of the new build between them gave no figures.** The script ended at about its `node add`, which now needs the server's `--cql-address` to end a drain.
+
 ## Real moves
 
 With the default throttle, and six servers with the load of a full-size server each. One run each. The first cluster is the one above, without bulk and inbound rows.
@@ -89,6 +107,7 @@ It now also watches the row store's look-ups. Its constants stay: it slowed the 
 
 ## What remains
 
+- Run `benchmarks/replica-copies` on this build, with `--cql-address` in its `node add`, and find why the p50 rises. Then tune the throttle.
 - Repeat the turns on machines with a real network. If its queues matter too, mark the COPY lane's packets as low priority, and bound its bytes in flight inside a cluster.
 - A server that has received copies since its start has no baseline, although growth loads it most. A pause of all copies at agreed times would give every server a fresh one.
 - A rebuild with three zones makes 16 further moves, and has only 12 senders. The planner could gain more there than the transfer.
