@@ -235,10 +235,8 @@ final class ImportRestartTest extends RunCopyTestBase {
 
     killReceiver();
 
-    // The import may get a file that a compaction has replaced, and not deleted yet.
-    receiver.getStore().takeInterruptedImports().values().forEach(RunImport::close);
-    receiver.runUntil(() -> !receiverDisk.listFiles().contains(name));
-    killReceiver();
+    assertThat(receiver.getStore().takeInterruptedImports()).isEmpty();
+    assertThat(receiverDisk.listFiles()).doesNotContain(name);
     assertReceiverMatches(model);
   }
 
