@@ -24,6 +24,10 @@ public record ServerInfo(
     this(id, name, cluster, zone, address, httpUrl, null);
   }
 
+  public ServerInfo withoutCqlAddress() {
+    return new ServerInfo(id, name, cluster, zone, address, httpUrl);
+  }
+
   public ServerInfo withId(int otherId) {
     return new ServerInfo(otherId, name, cluster, zone, address, httpUrl, cqlAddress);
   }

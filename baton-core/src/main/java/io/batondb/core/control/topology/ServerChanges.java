@@ -22,7 +22,7 @@ public final class ServerChanges {
 
   private ServerChanges() {}
 
-  /** Adds {@code server} under a new id, or ends its drain. */
+  /** Adds {@code server} under a new id, or ends its drain. That needs no CQL address. */
   public static Topology addServer(Topology topology, ServerInfo server) {
     Names.validate("server", server.name());
     Names.validate("zone", server.zone());
@@ -33,7 +33,8 @@ public final class ServerChanges {
           Diagnostics.describeValue(server.cluster()), topology.placement().keySet());
     }
     for (ServerInfo other : topology.servers()) {
-      if (other.equals(server.withId(other.id()))) {
+      ServerInfo requested = server.withId(other.id());
+      if (other.equals(requested) || other.withoutCqlAddress().equals(requested)) {
         return setDraining(topology, other, false);
       }
       if (other.name().equals(server.name()) || other.address().equals(server.address())) {
