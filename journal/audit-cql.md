@@ -59,3 +59,8 @@ The two pages do not say that a quoted column name with a space is refused, or t
 - A comparison with Cassandra itself; unlogged batches over several keys; schema changes and expiry under faults.
 - Resumed copies of large files: the emptied disks had less than 100,000 rows.
 - In the failover, lost partial updates, plain batches and range deletes were not matched with the report, linearizability was not checked, and nothing was replayed.
+
+## The deadline, by a second reader
+
+A reader (a model) found that held, queued, atomic, relayed, hedged and retried writes all keep the deadline of `d0a20a29`, and no false "not applied". It ran nothing. The order depends on the servers' agreed times,
+which [the manual](../docs/drivers.md) now says. No simulator scenario covers the deadline, and the histories above have not been repeated with it.
