@@ -84,6 +84,9 @@ At full size, on hosts that withheld a core from the median server, ten switchov
 
 **Most moves of `benchmarks/starved-servers` are its purpose.** Every 20 s, two other servers of the Active are starved, and each has 32 leaderships that leave and return.
 
+With all of them, in one run each: a write p99 of 106 ms, from 119, and ten switchovers with a median of 359 and a worst wait of 483, from 389 to 461 and 533 to 623. The two commits did not alternate.
+The switchovers' run had 845 elections, as before. The other had 329 suspicions of a partition's leader, where an earlier run with another seed had 97. The [unscaled timeout](failure-detection.md#the-slice-on-separate-machines-with-load-shares) may be the cause, which was not examined.
+
 | tried | result |
 | --- | --- |
 | A tick that is 24 ms late counts twice | It sheds sooner: in about 1.8 s instead of 3, by calculation. One pair of runs had a write p99 of 108 ms with it and 158 without, on a host whose steal fell between them. A quiet run without it had 119. Not adopted: its further moves at full size are unmeasured. |
