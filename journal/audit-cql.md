@@ -1,6 +1,6 @@
 # Audit of the CQL interface
 
-An independent auditor (a model) that wrote none of the code checked [drivers](../docs/drivers.md), [CQL statements](../docs/cql-statements.md) and the
+An independent auditor (a model) that wrote none of the code checked [drivers](../docs/cassandra.md), [CQL statements](../docs/cql-statements.md) and the
 [guarantees](../docs/guarantees.md) on real processes, with its own recorder and checker. It found one broken promise, with two causes. One is fixed, and **one is open**.
 
 ## Method
@@ -63,4 +63,4 @@ The two pages do not say that a quoted column name with a space is refused, or t
 ## The deadline, by a second reader
 
 A reader (a model) found that held, queued, atomic, relayed, hedged and retried writes all keep the deadline of `d0a20a29`, and no false "not applied". It ran nothing. The order depends on the servers' agreed times,
-which [the manual](../docs/drivers.md) now says. No simulator scenario covers the deadline, and the histories above have not been repeated with it.
+which [the manual](../docs/cassandra.md) now says. No simulator scenario covers the deadline, and the histories above have not been repeated with it.

@@ -12,7 +12,7 @@ objects after a wake-up, which points to cache misses; the machine has no hardwa
 
 `OwnerPacer` measures the share of the wall time for which the owner is busy, and sets one interval, `24 ms * (share / 0.7)^3`, at most 24 ms. A longer interval lowers the share,
 so the two settle. The wall clock is deliberate: it includes the time that a host withholds. Everything else follows that interval;
-[the architecture](../docs/architecture.md#the-path-of-a-write) has the table. `PacingTrials` still ends all delays for callers that wait for each answer. It now counts bytes when they arrive,
+[the architecture](../docs/internals/architecture.md#the-path-of-a-write) has the table. `PacingTrials` still ends all delays for callers that wait for each answer. It now counts bytes when they arrive,
 because a message may hold many requests, and needs two winning windows, because a starved server has a burst after each stall.
 
 ## Each change by itself

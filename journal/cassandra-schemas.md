@@ -1,6 +1,6 @@
 # Types and keys of Cassandra's tables
 
-Seven types, descending sort columns and partition keys of several columns precede a CQL layer. [Keys](../docs/keys.md) has the rules. All of it is in the row codec:
+Seven types, descending sort columns and partition keys of several columns precede a CQL layer. [Keys](../docs/data-modeling.md#keys) has the rules. All of it is in the row codec:
 the row store, the stream and the partition hash still see opaque keys.
 
 | decision | alternative | reason |

@@ -1,7 +1,7 @@
 # Conditional and partial writes
 
 Two couriers both claimed up to 40 of 200 parcels, and writing one column nulled the others. Both need a read and a write in one step.
-[The manual](../docs/conditional-writes.md) has the result.
+[The manual](../docs/writes.md) has the result.
 
 ## Where the decision is made
 
@@ -48,7 +48,7 @@ With batches, one client reached 116,000 against 145,000, on 32 cores.
 
 ## The targets
 
-[The manual](../docs/conditional-writes.md#speed) has the table, from commit 6f90a836.
+[The manual](../docs/writes.md#speed) has the table, from commit 6f90a836.
 
 | target | result |
 | --- | --- |

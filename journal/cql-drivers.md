@@ -1,6 +1,6 @@
 # Serving Cassandra's drivers
 
-The problem: only Java applications went through a switchover unnoticed. [The page](../docs/drivers.md) has the behavior. The statements have their own entry.
+The problem: only Java applications went through a switchover unnoticed. [The page](../docs/cassandra.md) has the behavior. The statements have their own entry.
 A CQL port is one thread with a `ClientCore`, so sequences, routing and retries are the client's. Its router is created at the first connection, and
 a server without `cqlAddress` has no such thread.
 

@@ -13,7 +13,7 @@ Most twins had different text, and only reading found them.
 every replica's, and in `WritePath`, which also kept the held writes. Both are split.
 
 **A switchover** runs on several servers, and each step reacts to a role record, so no call chain leads from the command to
-the first new write. That is the design: any step can resume after a crash. [The architecture](../docs/architecture.md) now
+the first new write. That is the design: any step can resume after a crash. [The architecture](../docs/internals/architecture.md) now
 names the class of each step.
 
 ## Faults

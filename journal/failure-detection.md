@@ -7,7 +7,7 @@ still cost a timeout, and a server that answered at least twice a second kept it
 
 ## Design
 
-The rules are in [the architecture](../docs/architecture.md#dead-and-slow-servers). The reasons:
+The rules are in [the architecture](../docs/internals/architecture.md#dead-and-slow-servers). The reasons:
 
 - **Probes use the existing 50 ms tick.** They add 20 messages a second per neighbor, and nothing per row or group. Raft's own heartbeats
   and timeouts remain, as the fallback for two failures, a stalled RAFT connection and an Offline cluster. Idle groups therefore still tick.

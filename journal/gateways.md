@@ -1,6 +1,6 @@
 # Gateways: four connections per client, and batches that grow with the load
 
-[The manual](../docs/gateways.md) has the rules. This entry has the reasons and the measurements.
+[The manual](../docs/internals/gateways.md) has the rules. This entry has the reasons and the measurements.
 
 ## Problem
 

@@ -38,4 +38,4 @@ Three generators ran at the same time against one gateway, each with 33 clients 
 | Keep a stalled client from leaving its gateway | The two starved machines moved 1.4 and 3.6% of their writes, and the others about 1%. |
 | Fewer pings, which are a fifth of a client's messages | A client would notice a slow gateway up to 80 ms later. |
 
-The profile is flat from here on. Sockets and TLS are a third of it, and follow the [flushes](../docs/gateways.md#pacing-and-credits).
+The profile is flat from here on. Sockets and TLS are a third of it, and follow the [flushes](../docs/internals/gateways.md#pacing-and-credits).

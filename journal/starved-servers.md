@@ -12,7 +12,7 @@ With two of eight starved in `benchmarks/starved-servers`, the fence took 40 to 
 | the mean lateness of the server's own ticks | One stall of 250 ms looks like a second of starvation. |
 | **the share of ticks that are 8 ms late** | About 35% on a server that runs for 40% of the time, calculated for the benchmark's slices, with or without load. One stall is one tick. |
 
-Each probe carries that share, and [the rules](../docs/architecture.md#dead-and-slow-servers) compare it with the neighbors'. Leaderships leave a few at a time, so a server that is late because of its own load stops
+Each probe carries that share, and [the rules](../docs/internals/architecture.md#dead-and-slow-servers) compare it with the neighbors'. Leaderships leave a few at a time, so a server that is late because of its own load stops
 once it has shed enough. They go only to a replica with at most half the share, and so never to a saturated one. They return after the existing backoff, from about four neighbors at a time, so that the first ones probe the server.
 
 ## Result
@@ -37,7 +37,7 @@ and a server that becomes starved keeps leaderships for the first one to three s
 **Problem.** At full size, that rule made 1,160 to 2,800 elections a minute in the Active. The logs of 40 servers over three minutes showed why: starvation is no state of a few machines, but bursts of 1 to 3 s on nearly all, about every 25 s.
 The mean of 20 ticks crosses 20% after five late ticks, and stays above its lower limit for long enough to move all 26 leaderships. Without any such transfer, the write p99 was 257 ms instead of 222, so moving helps, but it was overdone.
 
-One rule, [`LoadShare`](../docs/architecture.md#dead-and-slow-servers), now replaces the starvation threshold and the immediate demotion for storage. It is a token bucket, which is a sequential test: its false alarms fall exponentially with the burst,
+One rule, [`LoadShare`](../docs/internals/architecture.md#dead-and-slow-servers), now replaces the starvation threshold and the immediate demotion for storage. It is a token bucket, which is a sequential test: its false alarms fall exponentially with the burst,
 and a worse server sheds sooner. In a model of one server with independent late ticks, for ten hours:
 
 | late ticks | threshold: moves a minute; mean leaderships of 26 | token bucket |

@@ -1,6 +1,6 @@
 # The version column
 
-A late scan replaced the latest status. [The manual](../docs/version-column.md) has the rules.
+A late scan replaced the latest status. [The manual](../docs/data-modeling.md#the-version-column) has the rules.
 
 | option | verdict |
 | --- | --- |

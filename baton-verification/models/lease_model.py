@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Explicit-state model of lease renewal while the role store forgets or invents one record; see docs/architecture.md.
+"""Explicit-state model of lease renewal while the role store forgets or invents one record; see docs/internals/architecture.md.
 
 Abstractions:
 - Each cluster is one server and its own grantor majority. role_model.py checks the expiry of leases.

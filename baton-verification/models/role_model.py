@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Explicit-state model of the BatonDB role protocol; see docs/architecture.md.
+"""Explicit-state model of the BatonDB role protocol; see docs/internals/architecture.md.
 
 Abstractions:
 - Each partition has one atomic, committed log per cluster. Raft, disks and producers are not modeled.

@@ -45,7 +45,7 @@ function describeProblem({cluster, server, message}) {
 
 function listProblemFindings({problems}) {
   return [...Map.groupBy(problems, problem => problem.kind)].map(([kind, group]) => {
-    const [tone, title, risk] = PROBLEM_KINDS[kind] ?? ['warning', 'A problem', 'The runbook describes it.'];
+    const [tone, title, risk] = PROBLEM_KINDS[kind] ?? ['warning', 'A problem', 'docs/troubleshooting.md describes it.'];
     return {tone, title, kind, risk, messages: group.map(describeProblem)};
   });
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Holds the table of parts in docs/architecture.md. */
+/** Holds the table of parts in docs/internals/architecture.md. */
 class PartBoundaryTest {
   enum Part {
     MODEL,

@@ -121,7 +121,7 @@ final class VerifiedSnapshotLog extends SyncedSnapshotLog {
     if (!hasPeers) {
       throw guard.reportFailure(
           BatonException.invalid(
-              "dataDirectory=%s has no verified database (%s), and there is no other member to copy from; see \"A role store without its data\" in docs/runbook.md",
+              "dataDirectory=%s has no verified database (%s), and there is no other member to copy from; see \"A role store without its data\" in docs/recovery.md",
               dataDirectory, defect));
     }
     LOGGER.warn(

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The seeded fault test. docs/process-tests.md describes its system properties. */
+/** The seeded fault test. docs/internals/testing.md describes its system properties. */
 class RandomFaultProcessTest extends ProcessTestBase {
   private static final int ROWS_PER_SECOND = Integer.getInteger("batondb.faults.rowsPerSecond", 0);
 

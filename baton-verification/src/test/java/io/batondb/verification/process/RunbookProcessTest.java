@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands of the runbook's last resorts, as they are printed there. */
 class RunbookProcessTest extends ProcessTestBase {
-  private static final Path RUNBOOK = Path.of("..", "docs", "runbook.md");
+  private static final Path RUNBOOK = Path.of("..", "docs", "recovery.md");
 
   @Test
   void lastResortsKeepTheReplicatedWritesAndReportTheOthers() throws Exception {

@@ -304,9 +304,10 @@ final class PairEvaluationTest {
 
   @ParameterizedTest
   @EnumSource
-  void runbookExplainsEveryProblem(Problem.Kind kind) throws IOException {
-    assertThat(Files.readString(Path.of("../docs/runbook.md")).contains("| `" + kind + "` |"))
-        .as("the table of problems in docs/runbook.md has a row for kind=%s", kind)
+  void manualExplainsEveryProblem(Problem.Kind kind) throws IOException {
+    assertThat(
+            Files.readString(Path.of("../docs/troubleshooting.md")).contains("| `" + kind + "` |"))
+        .as("the table of problems in docs/troubleshooting.md has a row for kind=%s", kind)
         .isTrue();
   }
 }
