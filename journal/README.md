@@ -34,6 +34,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [An audit of the CQL interface](audit-cql.md)
 - [Starved client machines](generator-cost.md)
 - [Earlier runs on separate machines](sizing-runs.md)
+- [Measurements of single features](feature-measurements.md)
 
 ### Roles, leases and time
 

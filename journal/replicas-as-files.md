@@ -4,7 +4,7 @@
 
 A copy went row by row, at 80,000 to 300,000 rows/s per sender. A dead server of 2.25 TB would have taken 3.5 to 6.5 hours, and growth from 40 to 60 servers
 9 to 11. A copy from the other cluster also passed through the Standby's Raft log, so each replica wrote it twice, and an increment read the whole partition and was
-then merged row by row, with space for a second copy. [The store](partition-files.md) had just got immutable runs per partition. [The docs](../docs/copies.md) describe the result.
+then merged row by row, with space for a second copy. [The store](partition-files.md) had just got immutable runs per partition. [The docs](../docs/internals/copies.md) describe the result.
 
 ## Decisions
 
