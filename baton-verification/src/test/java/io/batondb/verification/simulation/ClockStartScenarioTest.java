@@ -105,12 +105,31 @@ final class ClockStartScenarioTest extends ClockFixture {
     simulation.runUntil("a chunk was committed", () -> loader.getCommittedChunkCount() > 0);
     stepClocks(getServers(seed % 2 == 0 ? EAST : WEST), Duration.ofSeconds(17));
     Scheduler.Cancellable error = stepRoleStoreClock(Duration.ofMinutes(-16));
-    restartEastWithSpareServerFirst();
+    restartWithSpareServerFirst(EAST);
 
     error.cancel();
     restartServers(getServers(WEST));
 
     simulation.runUntil("the load was complete", loader::isIdle);
+    assertThat(haveTime(simulation.getPair().getServers(), Duration.ZERO)).isTrue();
+  }
+
+  @SeededTest
+  void standbyWithSlowClocksDoesNotKeepAProvisionalTimeOfItsOwn(long seed) {
+    startWithSpareServers(seed);
+    stepClocks(getServers(WEST), Duration.ofSeconds(-83));
+    restartWithSpareServerFirst(WEST);
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    simulation.getPair().getReplicas(EAST, 0).getFirst().start();
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(haveTime(getServers(WEST), Duration.ofSeconds(-83))).isTrue();
+
+    cut.cancel();
+    simulation.runFor(Duration.ofSeconds(3));
+    getServers(EAST).stream().filter(server -> server.findNode() == null).forEach(SimulatedServer::start);
+    simulation.runFor(FAULT_DURATION);
+
     assertThat(haveTime(simulation.getPair().getServers(), Duration.ZERO)).isTrue();
   }
 
@@ -120,7 +139,7 @@ final class ClockStartScenarioTest extends ClockFixture {
     startWithSpareServers(1);
     stepRoleStoreClock(Duration.ofMinutes(-16));
 
-    restartEastWithSpareServerFirst();
+    restartWithSpareServerFirst(EAST);
     simulation.runFor(FAULT_DURATION);
 
     assertThat(haveTime(getServers(EAST), Duration.ZERO))
@@ -137,9 +156,9 @@ final class ClockStartScenarioTest extends ClockFixture {
   }
 
   /** Kills all servers, and lets one that has no stream time choose the agreed time. */
-  private void restartEastWithSpareServerFirst() {
+  private void restartWithSpareServerFirst(String cluster) {
     Map<Boolean, List<SimulatedServer>> serversByIsSpare =
-        getServers(EAST).stream()
+        getServers(cluster).stream()
             .collect(Collectors.partitioningBy(server -> server.findRows(0) == null));
     simulation.getPair().getServers().forEach(SimulatedServer::kill);
     Objects.requireNonNull(serversByIsSpare.get(true)).getFirst().start();

@@ -154,7 +154,10 @@ public final class AgreedClock implements TimeSource, ProblemSource {
       witnesses.discardSamples();
     }
     ClockEvidence evidence = witnesses.collectEvidence(ownClock, estimate == null);
-    long streamTimeMillis = estimate == null ? getLastStreamTimeMillis.getAsLong() : 0;
+    long streamTimeMillis =
+        estimate == null || estimate.quality() == TimeQuality.PROVISIONAL
+            ? getLastStreamTimeMillis.getAsLong()
+            : 0;
     TimeEstimate next =
         TimeRules.decideTime(
             estimate,

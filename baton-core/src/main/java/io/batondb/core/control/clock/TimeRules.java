@@ -76,10 +76,26 @@ final class TimeRules {
         && (base == null || base.quality().compareTo(localQuality) < 0)) {
       return moveTo(base, localSite, localQuality);
     }
-    if (base != null) {
+    if (base != null && !isRefuted(base, evidence, lastStreamOffsetMicros)) {
       return followOneSite(raiseToEarliestWitness(base, evidence), evidence);
     }
-    return evidence.complete() ? choosePlausibleTime(evidence, lastStreamOffsetMicros) : null;
+    return evidence.complete() ? choosePlausibleTime(evidence, lastStreamOffsetMicros) : base;
+  }
+
+  /**
+   * Returns whether the streams, the other site and the role store are all a step ahead of a time
+   * that was chosen without the other site. It is then chosen again, as at a cold start. Otherwise
+   * a Standby with slow clocks would take the Active's stream for one from the future.
+   */
+  private static boolean isRefuted(
+      TimeEstimate base, ClockEvidence evidence, @Nullable Long lastStreamOffsetMicros) {
+    long limitMicros = base.getOffsetMicros() + MAX_CORRECTION_MICROS;
+    return base.quality() == TimeQuality.PROVISIONAL
+        && evidence.localSite() != null
+        && lastStreamOffsetMicros != null
+        && lastStreamOffsetMicros > limitMicros
+        && Stream.of(evidence.remoteSite(), evidence.roleStore())
+            .allMatch(witness -> witness != null && witness.clampOffset(limitMicros) > limitMicros);
   }
 
   /** Returns {@code base} with a correction, while the sites do not agree. */
