@@ -127,7 +127,9 @@ final class ClockStartScenarioTest extends ClockFixture {
 
     cut.cancel();
     simulation.runFor(Duration.ofSeconds(3));
-    getServers(EAST).stream().filter(server -> server.findNode() == null).forEach(SimulatedServer::start);
+    getServers(EAST).stream()
+        .filter(server -> server.findNode() == null)
+        .forEach(SimulatedServer::start);
     simulation.runFor(FAULT_DURATION);
 
     assertThat(haveTime(simulation.getPair().getServers(), Duration.ZERO)).isTrue();

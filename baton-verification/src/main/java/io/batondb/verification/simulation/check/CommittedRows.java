@@ -3,6 +3,7 @@ package io.batondb.verification.simulation.check;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.history.History;
+import io.batondb.verification.simulation.cluster.DurableLogs;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -26,13 +27,15 @@ import java.util.stream.Stream;
 public final class CommittedRows {
   private record Slot(int partition, long epoch, long position) {}
 
+  /** A row that a server of {@code group} has applied in a slot that had another one. */
+  private record Conflict(DurableLogs.Group group, StreamRow row) {}
+
   private final SimulatedPair pair;
   private final History history;
   private final Map<Slot, StreamRow> rows = new LinkedHashMap<>();
   private final Map<String, Set<Slot>> slotsByCluster = new HashMap<>();
 
-  /** The rows that a server has applied in a slot that had another one. */
-  private final List<StreamRow> conflictingRows = new ArrayList<>();
+  private final List<Conflict> conflictingRows = new ArrayList<>();
 
   private boolean forkExpected;
   private Predicate<byte[]> isCheckedKey = _ -> true;
@@ -76,7 +79,10 @@ public final class CommittedRows {
     }
     // An Offline cluster's row displaces no write of the Active, so it belongs to no epoch.
     long epoch = server.getInfo().cluster().equals(pair.findOfflineCluster()) ? 0 : slot.epoch();
-    conflictingRows.add(new StreamRow(partition, epoch, known.kind(), row, history.getTime()));
+    conflictingRows.add(
+        new Conflict(
+            server.getGroup(partition),
+            new StreamRow(partition, epoch, known.kind(), row, history.getTime())));
   }
 
   /** An entry that a restore has revived can replace only a row that a restore has erased. */
@@ -90,7 +96,23 @@ public final class CommittedRows {
 
   /** Returns every applied row, including both sides of a fork. */
   List<StreamRow> getAllRows() {
-    return Stream.concat(rows.values().stream(), conflictingRows.stream())
+    return listRows(_ -> true);
+  }
+
+  /** Omits the revived rows that a seed has applied, and then replaced with a snapshot. */
+  List<StreamRow> getRowsOfAllStreams() {
+    return listRows(conflict ->
+        pair.getLogs()
+            .streamRevivals(conflict.row().partition())
+            .noneMatch(revival ->
+                revival.group().equals(conflict.group())
+                    && revival.isDiscarded(conflict.row().row().position())));
+  }
+
+  private List<StreamRow> listRows(Predicate<Conflict> includesConflict) {
+    return Stream.concat(
+            rows.values().stream(),
+            conflictingRows.stream().filter(includesConflict).map(Conflict::row))
         .filter(this::isChecked)
         .toList();
   }

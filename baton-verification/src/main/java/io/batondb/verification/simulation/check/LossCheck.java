@@ -272,7 +272,7 @@ public final class LossCheck {
         pair.getLossReports().stream()
             .map(report -> pair.getStoredLossReport(report.epoch()))
             .toList();
-    new UnreportedLossCheck(rows.getAllRows(), reports, history.getWrites())
+    new UnreportedLossCheck(rows.getRowsOfAllStreams(), reports, history.getWrites())
         .verifyHistory(history, Convergence.exportValues(pair, pair.getRoles().getOwner()));
   }
 

@@ -1,7 +1,6 @@
 package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.common.DiskIdentity;
-import io.batondb.raft.Incarnations;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
@@ -18,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -257,7 +255,9 @@ public final class DurableLogs {
           .members()
           .forEach((partition, member) -> {
             if (getMembers(server.getGroup(partition)).values().stream()
-                .anyMatch(other -> hasReplacedEntry(copy.getLog(member.groupId()), other.log()))) {
+                .anyMatch(other ->
+                    Revival.findReplacedIndex(copy.getLog(member.groupId()), other.log())
+                        .isPresent())) {
               partitionsWithRestoredEntry.add(partition);
             }
           });
@@ -274,26 +274,19 @@ public final class DurableLogs {
 
   /** Like {@link #hasRevivedEntry}, without the restores. */
   public boolean hasRecoveryRevivedEntry(int partition) {
+    return streamRevivals(partition).findAny().isPresent();
+  }
+
+  /** Returns the revivals by recoveries of {@code partition}, in both clusters. */
+  public Stream<Revival> streamRevivals(int partition) {
     return membersByGroup.keySet().stream()
         .filter(group -> group.partition() == partition)
-        .map(this::getMembers)
-        .anyMatch(members ->
-            members.values().stream()
-                .anyMatch(seed ->
-                    members.values().stream()
-                        .anyMatch(other -> hasRevivedEntry(seed.log(), other.log()))));
-  }
-
-  private static boolean hasRevivedEntry(GroupLog seed, GroupLog other) {
-    return Incarnations.getIncarnation(seed.getLastPoint().term())
-            > Incarnations.getIncarnation(other.getLastPoint().term())
-        && hasReplacedEntry(seed, other);
-  }
-
-  private static boolean hasReplacedEntry(GroupLog log, GroupLog other) {
-    return IntStream.range(0, Math.min(log.getEntries().size(), other.getEntries().size()))
-        .anyMatch(
-            index -> log.getEntries().get(index).term() < other.getEntries().get(index).term());
+        .flatMap(group ->
+            getMembers(group).values().stream()
+                .flatMap(seed ->
+                    getMembers(group).values().stream()
+                        .map(other -> Revival.find(group, seed.log(), other.log()))))
+        .filter(Objects::nonNull);
   }
 
   private Optional<GroupLog> findLatestLog(Group group) {

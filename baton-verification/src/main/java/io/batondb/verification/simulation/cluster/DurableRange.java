@@ -8,6 +8,7 @@ import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.GroupLog;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,11 @@ public record DurableRange(
 
   /** Returns the latest part of {@code log} that begins at or before {@code position}, or null. */
   public static @Nullable DurableRange findFloor(GroupLog log, long position) {
-    for (LogEntry entry : log.getEntries().reversed()) {
+    return findFloor(log.getEntries(), position);
+  }
+
+  static @Nullable DurableRange findFloor(List<LogEntry> entries, long position) {
+    for (LogEntry entry : entries.reversed()) {
       DurableRange range =
           entry.type() == LogEntry.Type.COMMAND ? findFloor(entry, position) : null;
       if (range != null) {

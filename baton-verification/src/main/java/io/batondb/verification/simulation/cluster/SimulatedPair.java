@@ -263,7 +263,17 @@ public final class SimulatedPair {
   public boolean mayBeLost(Receipt receipt) {
     return hasFailoverSince(receipt.epoch())
         && (roles.hasTransition(Transition.Kind.FAILOVER)
-            || getLossReports().stream().anyMatch(report -> report.isLost(receipt)));
+            || getLossReports().stream().anyMatch(report -> report.isLost(receipt))
+            || isReplacedByRevivedEntry(receipt));
+  }
+
+  /** {@link UnverifiedTails} moves a cut over revived entries, which displace committed ones. */
+  private boolean isReplacedByRevivedEntry(Receipt receipt) {
+    return getLogs()
+            .streamRevivals(receipt.partition())
+            .anyMatch(revival -> revival.sharedPosition() < receipt.position())
+        && lossReports.keySet().stream()
+            .anyMatch(epoch -> getStoredLossReport(epoch).isLost(receipt));
   }
 
   /** Returns an upper bound of every position of {@code partition} that is committed by now. */
