@@ -136,7 +136,7 @@ final class IoWorker {
   }
 
   private void handOverEvents() {
-    owner.countInput(inputBytes);
+    owner.countInput(events.size(), inputBytes);
     inputBytes = 0;
     inbox.addEvents(events, eventBytes, /* urgent= */ hasStreamEvent, hasAwaitedRequest);
     hasAwaitedRequest = false;

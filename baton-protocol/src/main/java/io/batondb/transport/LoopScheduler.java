@@ -51,8 +51,8 @@ final class LoopScheduler implements Scheduler {
   }
 
   /** See {@link OwnerPacer#countInput}. */
-  void countInput(long byteCount) {
-    pacer.countInput(byteCount);
+  void countInput(int messageCount, long byteCount) {
+    pacer.countInput(messageCount, byteCount);
   }
 
   @Override

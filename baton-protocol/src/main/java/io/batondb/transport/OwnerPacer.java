@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class OwnerPacer implements Loop.Pacer {
 
-  /** An owner that is less busy delays nothing. */
+  /** An owner that is less busy delays only frequent messages. */
   private static final double MIN_BUSY_SHARE = 0.1;
 
   /**
@@ -23,6 +23,15 @@ final class OwnerPacer implements Loop.Pacer {
   private static final double MAX_BUSY_SHARE = 0.7;
 
   static final long MAX_INTERVAL_NANOS = Duration.ofMillis(24).toNanos();
+
+  /**
+   * The least interval while messages are frequent. Without it, an owner with spare time runs a
+   * round and an fsync for nearly every message. See journal/light-load.md.
+   */
+  private static final long FREQUENT_INPUT_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** The rate from which that whole interval applies. None of it does at half of this rate. */
+  private static final double FREQUENT_MESSAGES_PER_SECOND = 3000;
 
   /** A round costs each neighbor two messages, which the other machines pay for too. */
   private static final long INTERVAL_NANOS_PER_NEIGHBOR = Duration.ofMillis(1).toNanos();
@@ -50,11 +59,13 @@ final class OwnerPacer implements Loop.Pacer {
 
   private final PacingTrials trials = new PacingTrials(MIN_INPUT_BYTES_PER_SECOND);
   private final AtomicLong windowInputBytes = new AtomicLong();
+  private final AtomicLong windowMessageCount = new AtomicLong();
   private Urgency urgency = Urgency.NORMAL;
   private int neighborCount;
   private long windowStartNanos;
   private long windowBusyNanos;
   private double busyShare;
+  private double messageRate;
   private volatile long intervalNanos;
 
   /** The time for which the loop has been busy since it last had nothing to do. */
@@ -71,7 +82,8 @@ final class OwnerPacer implements Loop.Pacer {
   }
 
   /** Counts requests and stream records when they arrive, on any thread. */
-  void countInput(long byteCount) {
+  void countInput(int messageCount, long byteCount) {
+    windowMessageCount.addAndGet(messageCount);
     windowInputBytes.addAndGet(byteCount);
   }
 
@@ -111,7 +123,18 @@ final class OwnerPacer implements Loop.Pacer {
   }
 
   private long computeIntervalNanos() {
-    if (!trials.isPacing() || busyShare < MIN_BUSY_SHARE) {
+    return trials.isPacing()
+        ? Math.max(computeInputIntervalNanos(), computeBusyIntervalNanos())
+        : 0;
+  }
+
+  private long computeInputIntervalNanos() {
+    double weight = 2 * messageRate / FREQUENT_MESSAGES_PER_SECOND - 1;
+    return (long) (Math.max(0, Math.min(1, weight)) * FREQUENT_INPUT_INTERVAL_NANOS);
+  }
+
+  private long computeBusyIntervalNanos() {
+    if (busyShare < MIN_BUSY_SHARE) {
       return 0;
     }
     return Math.max(
@@ -139,6 +162,9 @@ final class OwnerPacer implements Loop.Pacer {
         trials.recordWindow(inputRate);
       }
       busyShare += ((double) windowBusyNanos / windowNanos - busyShare) / SMOOTHING_WINDOW_COUNT;
+      messageRate +=
+          (windowMessageCount.getAndSet(0) * 1e9 / windowNanos - messageRate)
+              / SMOOTHING_WINDOW_COUNT;
       intervalNanos = computeIntervalNanos();
       windowBusyNanos = 0;
       windowStartNanos = nowNanos;

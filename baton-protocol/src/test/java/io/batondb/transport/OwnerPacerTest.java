@@ -12,11 +12,20 @@ class OwnerPacerTest {
 
   private final OwnerPacer pacer = new OwnerPacer(0);
   private long nowNanos;
+  private int messagesPerMillisecond = 1;
 
   @Test
   void nearlyIdleOwnerDelaysNothing() {
     assertThat(measureMeanInterval(0, 0.05, OwnerPacerTest::getConstantRate)).isZero();
     assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isZero();
+  }
+
+  @Test
+  void frequentMessagesShareRoundsOfFourMillisecondsOnALightlyLoadedOwner() {
+    messagesPerMillisecond = 5;
+
+    assertThat(measureMeanInterval(0, 0.05, OwnerPacerTest::getConstantRate))
+        .isBetween(7 * MILLISECOND / 2, 4 * MILLISECOND);
   }
 
   @Test
@@ -47,6 +56,7 @@ class OwnerPacerTest {
   @Test
   void callersThatWaitForEachAnswerAreNotDelayed() {
     LongToDoubleFunction closedLoop = intervalNanos -> INPUT_RATE / (1 + intervalNanos / 2e6);
+    messagesPerMillisecond = 5;
 
     assertThat(measureMeanInterval(MILLISECOND, 0.1, closedLoop)).isLessThan(MILLISECOND);
   }
@@ -100,7 +110,7 @@ class OwnerPacerTest {
       long sleepNanos = pacer.startIteration(nowNanos, gapNanos, 50 * MILLISECOND);
       long elapsedNanos = Math.max(sleepNanos, gapNanos) + gapNanos;
       nowNanos += elapsedNanos;
-      pacer.countInput((long) (INPUT_RATE * elapsedNanos / 1e9));
+      pacer.countInput(0, (long) (INPUT_RATE * elapsedNanos / 1e9));
       sleepCount += sleepNanos > 0 ? 1 : 0;
     }
     return sleepCount;
@@ -118,7 +128,8 @@ class OwnerPacerTest {
       long intervalNanos = pacer.getIntervalNanos();
       double busyShare = Math.min(1, rowShare + (double) roundNanos / Math.max(1, intervalNanos));
       nowNanos += MILLISECOND;
-      pacer.countInput((long) (getInputRate.applyAsDouble(intervalNanos) / 1000));
+      pacer.countInput(
+          messagesPerMillisecond, (long) (getInputRate.applyAsDouble(intervalNanos) / 1000));
       pacer.startIteration(nowNanos, (long) (busyShare * MILLISECOND), 0);
       intervalSum += intervalNanos;
     }
