@@ -11,6 +11,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -22,7 +23,10 @@ public final class ServerChanges {
 
   private ServerChanges() {}
 
-  /** Adds {@code server} under a new id, or ends its drain. That needs no CQL address. */
+  /**
+   * Adds {@code server} under a new id, or ends its drain, for which its CQL address may be
+   * omitted.
+   */
   public static Topology addServer(Topology topology, ServerInfo server) {
     Names.validate("server", server.name());
     Names.validate("zone", server.zone());
@@ -39,8 +43,13 @@ public final class ServerChanges {
       }
       if (other.name().equals(server.name()) || other.address().equals(server.address())) {
         throw BatonException.conflict(
-            "server=%s exists with address=%s, zone=%s in cluster=%s",
-            other.name(), other.address(), other.zone(), other.cluster());
+            "server=%s exists with address=%s, httpUrl=%s, cqlAddress=%s, zone=%s in cluster=%s",
+            other.name(),
+            other.address(),
+            other.httpUrl(),
+            Objects.requireNonNullElse(other.cqlAddress(), "none"),
+            other.zone(),
+            other.cluster());
       }
     }
     validateCqlAddress(topology, server);
