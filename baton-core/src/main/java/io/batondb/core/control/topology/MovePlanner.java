@@ -211,10 +211,11 @@ public final class MovePlanner {
         .usableServerIds()
         .forEach(serverId -> counts.put(serverId, count.applyAsLong(serverId)));
     ToLongFunction<Integer> getCount = serverId -> counts.getOrDefault(serverId, 0L);
+    boolean emptierTargetBusy = false;
     for (int target :
         conditions.usableServerIds().stream().sorted(Comparator.comparingLong(getCount)).toList()) {
       while (hasCapacity(target) && !isFull(target)) {
-        Optional<Candidate> best = findMove(target, getCount, movable);
+        Optional<Candidate> best = findMove(target, getCount, movable, emptierTargetBusy);
         if (best.isEmpty()) {
           break;
         }
@@ -222,23 +223,34 @@ public final class MovePlanner {
         counts.put(target, count.applyAsLong(target));
         counts.put(best.get().source(), count.applyAsLong(best.get().source()));
       }
+      emptierTargetBusy |= !hasCapacity(target);
     }
   }
 
   /**
    * Prefers the target's existing neighbors up to the limit, so that batches form on each
    * connection.
+   *
+   * @param emptierTargetBusy whether a server with fewer replicas can take no further move now. A
+   *     {@code target} at or above the mean then gets none, because it would later pass one on.
    */
   private Optional<Candidate> findMove(
-      int target, ToLongFunction<Integer> count, Predicate<Integer> movable) {
+      int target,
+      ToLongFunction<Integer> count,
+      Predicate<Integer> movable,
+      boolean emptierTargetBusy) {
     var candidates = new ArrayList<Candidate>();
     for (int source : conditions.usableServerIds()) {
       long sourceCount = count.applyAsLong(source);
       if (sourceCount <= count.applyAsLong(target) + 1) {
         continue;
       }
+      double mean = computeZoneMean(source, target, count);
+      if (emptierTargetBusy && count.applyAsLong(target) >= mean) {
+        continue;
+      }
       // A source below the mean would later need a replica back.
-      boolean surplus = sourceCount > computeZoneMean(source, target, count);
+      boolean surplus = sourceCount > mean;
       for (int partition : replicas.getPartitions(source)) {
         if (movable.test(partition)
             && !movingPartitions.contains(partition)

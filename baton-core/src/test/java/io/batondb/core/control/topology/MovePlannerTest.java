@@ -225,6 +225,32 @@ class MovePlannerTest {
     assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
   }
 
+  @ParameterizedTest(name = "zoneCount={0}")
+  @ValueSource(ints = {1, 3})
+  void growthCopiesAlmostOnlyToTheNewServers(int zoneCount) {
+    List<ServerInfo> servers = createServers(18, zoneCount);
+    List<Integer> serverIds = servers.stream().map(ServerInfo::id).toList();
+    Topology topology =
+        Placement.createTopology("pair", servers.subList(0, 12), 256)
+            .withServers(servers, List.of());
+    var conditions = new MovePlanner.Conditions(serverIds, Set.of(), Map.of(), Set.of(), Set.of());
+    int copyCount = 0;
+
+    while (countReplicas(topology, Set.of()).getMin() < 256 * 3 / 18) {
+      List<List<Integer>> next = MovePlanner.planPlacement(topology, CLUSTER, conditions);
+      assertThat(next).isNotEqualTo(topology.getPlacement(CLUSTER));
+      for (int partition = 0; partition < next.size(); partition++) {
+        var addedIds = new HashSet<>(next.get(partition));
+        topology.getReplicas(CLUSTER, partition).forEach(addedIds::remove);
+        copyCount += addedIds.size();
+      }
+      topology = topology.withPlacement(CLUSTER, next);
+    }
+
+    // The new servers get a third of the 768 replicas.
+    assertThat(copyCount).isLessThanOrEqualTo(260);
+  }
+
   @ParameterizedTest(name = "serverCount={0}")
   @ValueSource(ints = {3, 4, 5, 7, 40})
   void everyPartitionSpansThreeZones(int serverCount) {
