@@ -71,6 +71,7 @@ public final class RepairTimeCommand implements Subcommand {
       repairLoads(session);
     }
     waitForLeaders(session);
+    repairFeedStarts(session);
     // Each replica has reclaimed other rows under the wrong time.
     List<Table> tables =
         session.call(ClientCore::listTables).stream()
@@ -104,6 +105,18 @@ public final class RepairTimeCommand implements Subcommand {
         output.printProgress(
             "Cancelled load=%s, whose version is in the future. Run it again with another id."
                 .formatted(load.loadId()));
+      }
+    }
+  }
+
+  /** Once a start from fast clocks had come, replicas without the earlier changes would serve. */
+  private void repairFeedStarts(PairSession session) throws InterruptedException {
+    long nowMillis = session.getStatus().timeMillis();
+    for (Table table : session.call(ClientCore::listTables)) {
+      if (table.hasFutureFeedStart(nowMillis)) {
+        // Setting the same retention discards that start.
+        session.call(
+            client -> client.setChangeRetention(table.name(), table.schema().changeRetention()));
       }
     }
   }

@@ -31,6 +31,9 @@ public record Table(
   /** The time until a new feed has begun by every server's clock. */
   public static final Duration FEED_START_WAIT = Duration.ofMillis(FEED_START_DELAY_MILLIS + 500);
 
+  /** A feed's start that is further ahead than this was taken from fast clocks. */
+  private static final long MAX_FEED_LEAD_MILLIS = 10_000;
+
   /** When a table was dropped, and from when its rows may be removed. */
   public record Drop(long droppedAtMillis, long purgeAtMillis) {}
 
@@ -70,13 +73,18 @@ public record Table(
 
   /**
    * Returns the time from which the feed has every change, or a new one would, at {@code
-   * nowMillis}.
+   * nowMillis}. A start from fast clocks does not count.
    */
   public long computeOldestChangeMillis(long nowMillis) {
     Duration retention = schema.changeRetention();
     return retention == null
         ? nowMillis + FEED_START_DELAY_MILLIS
-        : Math.max(feedStartMillis, nowMillis - retention.toMillis());
+        : Math.max(
+            hasFutureFeedStart(nowMillis) ? 0 : feedStartMillis, nowMillis - retention.toMillis());
+  }
+
+  public boolean hasFutureFeedStart(long nowMillis) {
+    return feedStartMillis - nowMillis > MAX_FEED_LEAD_MILLIS;
   }
 
   /** A longer retention, or a first one, does not reach back to changes that were not kept. */

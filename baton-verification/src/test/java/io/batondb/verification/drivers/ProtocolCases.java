@@ -31,6 +31,7 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import io.batondb.cli.Polling;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
+import io.batondb.verification.simulation.ExpectedFailure;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -325,6 +326,22 @@ abstract class ProtocolCases {
       execute(session, "INSERT INTO framed (id, step) VALUES ('delayed', 2)");
       assertThat(execute(east, select).one().getString(0)).isEqualTo("later");
     }
+  }
+
+  /** This is how a write arrives that was delayed between the driver and its server. */
+  @Test
+  @ExpectedFailure("the later write is overwritten")
+  void writeWithAnEarlierTimestampOfTheDriverDoesNotOverwriteALaterOne() {
+    var insert =
+        SimpleStatement.newInstance("INSERT INTO framed (id, step, note) VALUES ('stamped', 1, ?)");
+    long nowMicros = System.currentTimeMillis() * 1000;
+    execute(session, "INSERT INTO framed (id, step, note) VALUES ('stamped', 1, 'later')");
+    session.execute(
+        CqlPair.extendTimeout(insert.setPositionalValues(List.of("abandoned")))
+            .setQueryTimestamp(nowMicros - 60_000_000));
+    assertThat(execute(session, "SELECT note FROM framed WHERE id = 'stamped'").one().getString(0))
+        .as("the later write is overwritten")
+        .isEqualTo("later");
   }
 
   private static SimpleStatement createBriefInsert(String id) {

@@ -7,6 +7,8 @@ import io.batondb.client.ClientCore;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.schema.Table;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.workload.ChangeConsumer;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
@@ -26,9 +28,9 @@ final class FeedStartScenarioTest {
               simulation.getDeployment().addClientMachine("consumer", "office").startProcess(),
               null);
 
-  @Test
-  void feedThatIsAddedUnderFastClocksReturnsLaterChangesOrAnError() {
-    var client = new ClientCore(router, Simulation.PROGRESS_TIMEOUT);
+  private final ClientCore client = new ClientCore(router, Simulation.PROGRESS_TIMEOUT);
+
+  private void addFeedUnderFastClocks() {
     simulation.awaitResult(client.createTable(TABLE, RowKey.SCHEMA));
     setClockOffsets(Duration.ofHours(1));
     simulation.runFor(Duration.ofSeconds(30));
@@ -40,6 +42,25 @@ final class FeedStartScenarioTest {
       simulation.runUntil("the repair had begun", () -> requestRepair(partition));
       simulation.runUntil("the repair had ended", () -> !requestRepair(partition));
     }
+  }
+
+  @Test
+  void unchangedRetentionReplacesOnlyAStartInTheFuture() {
+    addFeedUnderFastClocks();
+    long nowMillis = Machine.getTrueMicros(simulation.getDeployment().getEvents()) / 1000;
+
+    Table repaired = simulation.awaitResult(client.setChangeRetention(TABLE, Duration.ofDays(1)));
+
+    // At the wrong time, a log must still reach back to before the changes since the repair.
+    assertThat(repaired.computeOldestChangeMillis(nowMillis + Duration.ofHours(2).toMillis()))
+        .isLessThan(nowMillis);
+    assertThat(simulation.awaitResult(client.setChangeRetention(TABLE, Duration.ofDays(1))))
+        .isEqualTo(repaired);
+  }
+
+  @Test
+  void feedThatIsAddedUnderFastClocksReturnsLaterChangesOrAnError() {
+    addFeedUnderFastClocks();
     simulation.awaitResult(client.put(TABLE, Map.of("parcel", "p", "hop", 0L, "value", "v")));
     simulation.runFor(Duration.ofSeconds(3));
 

@@ -207,7 +207,8 @@ final class CatalogEditor {
     Table table = getLiveTable(tableId);
     Duration retention = retentionMillis == null ? null : Duration.ofMillis(retentionMillis);
     Table next = table.withChangeRetention(retention, nowMillis, getNextVersion());
-    if (!new RowCodec(next.schema()).getSchema().equals(table.schema())) {
+    if (!new RowCodec(next.schema()).getSchema().equals(table.schema())
+        || table.hasFutureFeedStart(nowMillis)) {
       putTable(next);
     }
   }

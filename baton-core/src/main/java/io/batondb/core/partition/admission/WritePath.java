@@ -206,10 +206,17 @@ public final class WritePath {
   private boolean tryPassRoles(HeldWrites.Write write, long nowNanos) {
     WriteRequest request = write.request();
     Responder responder = write.responder();
-    if (request.isExpiredAfter(write.queuedNanos() + nowNanos - write.arrivedAtNanos())
-        || (request.deadlineMillis() != WriteRequest.NO_DEADLINE
-            && context.getTimeMicros() / 1000 >= request.deadlineMillis())) {
+    if (request.isExpiredAfter(write.queuedNanos() + nowNanos - write.arrivedAtNanos())) {
       responder.failExpired(request);
+      return false;
+    }
+    if (request.deadlineMillis() != WriteRequest.NO_DEADLINE
+        && context.getTimeMillis() >= request.deadlineMillis()) {
+      responder.fail(
+          ErrorCode.OVERLOADED,
+          "the write is %d ms past its deadline at the leader: it was delayed, or the time of the"
+                  .formatted(context.getTimeMillis() - request.deadlineMillis())
+              + " server that took it is behind");
       return false;
     }
     Admission.Verdict verdict = checkWrite(request);

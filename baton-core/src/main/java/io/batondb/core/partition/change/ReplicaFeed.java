@@ -4,7 +4,6 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.ChangeRetention;
 import io.batondb.core.partition.replication.RemoteLeader;
-import io.batondb.core.partition.stream.RepairState;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.core.port.RowQuery;
@@ -267,10 +266,7 @@ public final class ReplicaFeed {
         headMillis - Objects.requireNonNull(table.schema().changeRetention()).toMillis();
     // The start of an added feed only excuses a shorter log. It hides nothing, because it may be
     // from a wrong clock.
-    long requiredMillis =
-        RepairState.isInFuture(table.feedStartMillis(), headMillis)
-            ? startMillis
-            : table.computeOldestChangeMillis(headMillis);
+    long requiredMillis = table.computeOldestChangeMillis(headMillis);
     long firstRowPosition = log.getState().getFirstPosition(table.id());
     long neededPosition =
         Math.max(
