@@ -52,6 +52,6 @@ took 12 ms in the median and at most 75 ms, on a thread of their own. Their effe
 The first run was meant to pass the client cursors' retention of one hour, and 68 minutes were too few: an expired cursor is only marked, and its block
 is rewritten once it is sparse.
 
-The second run, of `2d0e568`, is in [the manual](../docs/limits.md#long-runs). Its cursors were level from minute 65. By then the largest live heap had
+The second run, of `2d0e568`, is in [the manual](feature-measurements.md#long-runs). Its cursors were level from minute 65. By then the largest live heap had
 doubled to about 90 MiB, of which 72 were byte arrays, and it stayed there. The machine was overloaded at that time, so a buffer that keeps its
 peak size is the first suspect. No heap dump was taken.

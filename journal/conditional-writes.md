@@ -48,7 +48,7 @@ With batches, one client reached 116,000 against 145,000, on 32 cores.
 
 ## The targets
 
-[The manual](../docs/writes.md#speed) has the table, from commit 6f90a836.
+[The manual](feature-measurements.md#conditional-and-partial-writes) has the table, from commit 6f90a836.
 
 | target | result |
 | --- | --- |

@@ -45,7 +45,7 @@ Set 3's generator [takes over overdue requests](generator-cost.md) between its t
 - **One server's faults** on set 3, once each: killed 730, paused 692, cut off 844. A graceful stop is not among any machine's ten longest writes, which began at about 380.
   Moments without a fault had waits of up to 700 on nearly all machines, and the starved client machine waited up to 1,786. This run's p99 was 172.
   The same faults on set 2 measured nothing, because the load was started too late.
-- **A backup** on set 1 is in [the manual](../docs/backup.md#speed).
+- **A backup** on set 1 is in [the manual](feature-measurements.md#backup-and-restore).
 
 ## What stands in the way
 

@@ -25,7 +25,7 @@ import site.ycsb.Status;
 
 /**
  * YCSB's access to a pair. YCSB creates an instance per thread, and all of them share one client.
- * The properties are in {@code docs/installation.md}.
+ * The properties are in {@code docs/benchmark.md}.
  */
 public final class BatonBinding extends DB {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatonBinding.class);

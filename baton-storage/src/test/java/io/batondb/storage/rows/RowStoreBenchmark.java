@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Prints the process CPU time of writes, look-ups and a restart. {@code docs/retention.md} has the
+ * Prints the process CPU time of writes, look-ups and a restart. {@code docs/benchmark.md} has the
  * command.
  *
  * <p>Each parcel has 8 rows of about 220 bytes, whose text resembles that of {@code baton bench}.

@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 
 /**
- * Prints the CPU time and disk space of many tables, and of overwrites. {@code docs/retention.md}
+ * Prints the CPU time and disk space of many tables, and of overwrites. {@code docs/benchmark.md}
  * has the commands.
  *
  * <p>Arguments: an empty directory; the table count; {@code none}, {@code write} or {@code key} for
