@@ -327,6 +327,10 @@ public final class Router {
         Objects.requireNonNull(getView()).topology(), partition, lateRoute, hedgeIndex);
   }
 
+  @Nullable Route findSpareRoute() {
+    return connections.findSpareRoute();
+  }
+
   OperationSet getOperations() {
     return operations;
   }

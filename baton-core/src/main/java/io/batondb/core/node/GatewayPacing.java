@@ -46,6 +46,7 @@ final class GatewayPacing {
   private long phaseEndNanos;
   private boolean catchingUp;
   private boolean paused;
+  private boolean doubled;
 
   GatewayPacing(Scheduler scheduler, GatewaySettings settings) {
     this.scheduler = scheduler;
@@ -85,8 +86,11 @@ final class GatewayPacing {
     boolean switching = roles.hasTransition(Transition.Kind.SWITCHOVER);
     paused = switching && roles.getActive() == null;
     catchingUp = switching && !paused;
+    if (paused) {
+      doubled = (roles.epoch() - 1) / 2 % 2 == 1;
+    }
     if (paused != wasPaused) {
-      startPhase(Phase.PAUSE, paused ? MAX_PAUSE_NANOS : BACKLOG_NANOS);
+      startPhase(doubled ? Phase.PAUSE : Phase.USUAL, paused ? MAX_PAUSE_NANOS : BACKLOG_NANOS);
     }
   }
 
