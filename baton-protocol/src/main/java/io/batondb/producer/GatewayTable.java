@@ -299,19 +299,6 @@ final class GatewayTable {
     return lastRoute;
   }
 
-  @Nullable Route findSpareRoute() {
-    if (spareVersion != roles.version()) {
-      spareVersion = roles.version();
-      spareLink = streamRankedLinks().filter(link -> !link.equals(current)).findFirst().orElse(null);
-    }
-    return spareLink == null || !spareLink.connection.isEstablished()
-        ? null
-        : Route.throughGateway(spareLink.connection, roles, moveCount, null);
-  }
-
-  private long spareVersion = -1;
-  private @Nullable GatewayLink spareLink;
-
   private @Nullable GatewayLink findLeaderLink(int partition) {
     Fallback fallback = fallbacks.isEmpty() ? null : fallbacks.get(partition);
     return fallback != null && fallback.link().connection.isResponsive()

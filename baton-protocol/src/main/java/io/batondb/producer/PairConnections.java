@@ -165,10 +165,6 @@ final class PairConnections {
         : routingTable.findRoute(view, destination, partition, avoided);
   }
 
-  @Nullable Route findSpareRoute() {
-    return gateways == null ? null : gateways.findSpareRoute();
-  }
-
   /** Must accompany each attempt. */
   void recordRequest(Message request) {
     requestMeter.countRequest(

@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * window: a later write is stored only after all those before it.
  */
 public final class ProducerPipeline {
-  private static final boolean HEDGE = Boolean.getBoolean("batondb.hedge");
   private final Router router;
   private final int partition;
   private final long maxBytes;
@@ -561,20 +560,6 @@ public final class ProducerPipeline {
 
     @Override
     void onRouteChange() {
-      Route sent = route;
-      Route next = findRoute();
-      if (HEDGE && sent != null && next != null && sent.gateway() && !sent.awaitsPromotion()
-          && next.awaitsPromotion() && (next.roles().epoch() - 1) / 4 % 2 == 1) {
-        Route spare = router.findSpareRoute();
-        for (int index = 0; spare != null && index < window.size(); index++) {
-          InFlightWrite pending = window.get(index);
-          if (pending.currentAttemptId != 0 && pending.response == null) {
-            pending.inFlightCount++;
-            router.sendAttempt(spare, createRequest(sent, index),
-                response -> receiveResponse(pending, null, sent.writeEpoch(), response));
-          }
-        }
-      }
       if (!Objects.equals(route, router.findWriteRoute(partition))) {
         backoff.cancel();
       }

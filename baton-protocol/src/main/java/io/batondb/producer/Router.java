@@ -327,10 +327,6 @@ public final class Router {
         Objects.requireNonNull(getView()).topology(), partition, lateRoute, hedgeIndex);
   }
 
-  @Nullable Route findSpareRoute() {
-    return connections.findSpareRoute();
-  }
-
   OperationSet getOperations() {
     return operations;
   }

@@ -46,7 +46,6 @@ final class GatewayPacing {
   private long phaseEndNanos;
   private boolean catchingUp;
   private boolean paused;
-  private boolean doubled;
 
   GatewayPacing(Scheduler scheduler, GatewaySettings settings) {
     this.scheduler = scheduler;
@@ -86,11 +85,8 @@ final class GatewayPacing {
     boolean switching = roles.hasTransition(Transition.Kind.SWITCHOVER);
     paused = switching && roles.getActive() == null;
     catchingUp = switching && !paused;
-    if (paused) {
-      doubled = (roles.epoch() - 1) / 2 % 2 == 1;
-    }
     if (paused != wasPaused) {
-      startPhase(doubled ? Phase.PAUSE : Phase.USUAL, paused ? MAX_PAUSE_NANOS : BACKLOG_NANOS);
+      startPhase(Phase.PAUSE, paused ? MAX_PAUSE_NANOS : BACKLOG_NANOS);
     }
   }
 
