@@ -5,42 +5,55 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.storage.rows.FrameCodec.Compression;
 import io.batondb.storage.rows.RunDescriptor.Label;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
-/** A copy has runs of one table each, so it gets a table's part of the packed runs as a new run. */
-final class PackedRunExport {
-  private PackedRunExport() {}
-
-  /** Returns the runs to send for {@code view}. New ones are written by {@code filter}'s writer. */
-  static List<Run> selectRuns(RunView view, RunFilter filter) throws IOException {
-    List<Run> ownRuns = view.runs().stream().filter(run -> !run.isPacked()).toList();
-    List<Run> packedRuns = view.runs().stream().filter(Run::isPacked).toList();
-    List<Run> selected =
-        new ArrayList<>(filter.minPosition() > 0 ? filter.selectRuns(ownRuns) : ownRuns);
-    if (!packedRuns.isEmpty()) {
-      writeRows(view, packedRuns, filter);
-      if (!filter.writer().isEmpty()) {
-        selected.add(filter.writer().finishRun(createLabel(view, packedRuns)));
-      }
-    }
-    return selected;
+/**
+ * A copy has runs of one table each, so it gets a table's part of the packed runs as a new run.
+ * That is encoded on the heap, once for the listing and again when it is read, so a sender needs no
+ * disk space for it. A flush packs only a small share of a write buffer per table, which bounds the
+ * run.
+ *
+ * @param packedRuns those of {@code view} that have a position from {@code minPosition} on
+ */
+record PackedRunExport(RunView view, List<Run> packedRuns, long minPosition, long runId) {
+  static PackedRunExport create(RunView view, long minPosition) {
+    return new PackedRunExport(
+        view,
+        view.runs().stream()
+            .filter(Run::isPacked)
+            .filter(run -> minPosition <= 0 || run.getDescriptor().maxPosition() >= minPosition)
+            .toList(),
+        minPosition,
+        ThreadLocalRandom.current().nextLong());
   }
 
-  private static void writeRows(RunView view, List<Run> packedRuns, RunFilter filter)
-      throws IOException {
+  /** Returns a run with the same bytes on each call, or null if there is no row to send. */
+  @Nullable Run encodeRun(RunFiles files) throws IOException {
+    if (packedRuns.isEmpty()) {
+      return null;
+    }
+    RunFileWriter file = RunFileWriter.createOnHeap(files);
+    var writer = new RunWriter(file);
     var cursor = new CompactionCursor(view, packedRuns, false, Retention.NONE, KeyInterval.ALL);
-    filter.writer().startRun(Compression.LZ4);
-    while (!filter.isCancelled().getAsBoolean() && cursor.advanceKey()) {
+    writer.startRun(Compression.LZ4, runId);
+    while (cursor.advanceKey()) {
       StoredRow row = cursor.findOutputRow();
-      if (row != null && (filter.minPosition() <= 0 || row.getPosition() >= filter.minPosition())) {
-        filter.writer().addRow(row);
+      if (row != null && (minPosition <= 0 || row.getPosition() >= minPosition)) {
+        writer.addRow(row);
       }
     }
+    if (writer.isEmpty()) {
+      return null;
+    }
+    Run run = writer.finishRun(createLabel());
+    file.finishFile();
+    return run;
   }
 
   /** The rows are permanent until a merge of the receiver moves them to their windows. */
-  private static Label createLabel(RunView view, List<Run> packedRuns) {
+  private Label createLabel() {
     return new Label(
         CompactionTask.findMax(view.runs(), run -> run.getLabel().sequence()),
         ExpiryRule.NEVER,

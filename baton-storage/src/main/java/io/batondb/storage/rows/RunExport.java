@@ -30,7 +30,7 @@ final class RunExport {
   private final Executor readThread;
   private final Executor filterThreads;
 
-  /** Has the rewritten runs of an increment, and the rows from packed runs. */
+  /** Has the rewritten runs of an increment. */
   private final RunFileWriter filteredFile;
 
   /** The export itself and each running task hold a reference, which keeps the sources. */
@@ -41,12 +41,10 @@ final class RunExport {
 
   private volatile boolean closed;
 
-  /** Only the listing task uses this. */
-  private boolean incremental;
-
   // Only the read thread uses these. The checksum covers the start of the run that it read last.
   private final CRC32C checksum = new CRC32C();
-  private @Nullable Run checkedRun;
+  private @Nullable ListedRun checkedRun;
+  private @Nullable Run openRun;
   private long checkedBytes;
 
   private record Source(int tableId, Shared<Segment> segment, Shared<RunView> view) {
@@ -55,7 +53,11 @@ final class RunExport {
     }
   }
 
-  private record ListedRun(long segmentId, Run run) {}
+  private record ListedRun(long segmentId, RunDescriptor descriptor, RunOpener opener) {}
+
+  private interface RunOpener {
+    Run openRun() throws IOException;
+  }
 
   /** Returns the callback for the owner thread. */
   private interface Operation {
@@ -80,10 +82,8 @@ final class RunExport {
             engine.getCatalog().getFiles(),
             new FullDiskRetry(),
             byteCount -> {
-              // An increment must not make the server refuse writes. A full copy has no fallback,
-              // and
-              // may be the remedy for a full disk, so its packed rows may take most of the reserve.
-              long minFreeBytes = diskReserveBytes / 4 + (incremental ? diskReserveBytes : 0);
+              // An increment must not make the server refuse writes.
+              long minFreeBytes = diskReserveBytes + diskReserveBytes / 4;
               if (engine.getFreeDiskBytes() - byteCount < minFreeBytes) {
                 throw new CompactionBudget.NoSpaceException(engine.getFreeDiskBytes(), byteCount);
               }
@@ -118,7 +118,6 @@ final class RunExport {
   private Runnable createListing(
       long minPosition, Consumer<List<RunInfo>> onListed, Consumer<CopyFailure> onFailure)
       throws IOException {
-    incremental = minPosition > 0;
     var filter =
         new RunFilter(
             minPosition, new RunWriter(filteredFile), () -> closed || workers.isStopped());
@@ -147,9 +146,9 @@ final class RunExport {
     if (engine.getDamagedSegments().contains(segmentId)) {
       return false;
     }
-    List<Run> runs;
+    List<ListedRun> runs;
     try {
-      runs = PackedRunExport.selectRuns(source.view().get(), filter);
+      runs = selectRuns(source, filter);
     } catch (DamagedRunException failure) {
       engine.getDamagedSegments().addSegment(segmentId, failure);
       return false;
@@ -159,11 +158,31 @@ final class RunExport {
     synchronized (catalog) {
       deleteSequence = catalog.getOrCreateSegment(segmentId).deleteSequence;
     }
-    for (Run run : runs) {
-      runsById.put(run.getDescriptor().id(), new ListedRun(segmentId, run));
-      listing.add(new CopiedRun(run.getDescriptor(), deleteSequence).encode(source.tableId()));
+    for (ListedRun run : runs) {
+      runsById.put(run.descriptor().id(), run);
+      listing.add(new CopiedRun(run.descriptor(), deleteSequence).encode(source.tableId()));
     }
     return true;
+  }
+
+  private List<ListedRun> selectRuns(Source source, RunFilter filter) throws IOException {
+    RunView view = source.view().get();
+    List<Run> ownRuns = view.runs().stream().filter(run -> !run.isPacked()).toList();
+    List<ListedRun> selected = new ArrayList<>();
+    for (Run run : filter.minPosition() > 0 ? filter.selectRuns(ownRuns) : ownRuns) {
+      selected.add(new ListedRun(source.getSegmentId(), run.getDescriptor(), () -> run));
+    }
+    RunFiles files = engine.getCatalog().getFiles();
+    PackedRunExport packedRows = PackedRunExport.create(view, filter.minPosition());
+    Run encoded = filter.isCancelled().getAsBoolean() ? null : packedRows.encodeRun(files);
+    if (encoded != null) {
+      selected.add(
+          new ListedRun(
+              source.getSegmentId(),
+              encoded.getDescriptor(),
+              () -> Objects.requireNonNull(packedRows.encodeRun(files))));
+    }
+    return selected;
   }
 
   /** See {@link io.batondb.core.port.RowStore.Snapshot#readRuns}. */
@@ -183,8 +202,9 @@ final class RunExport {
       ListedRun listed = Objects.requireNonNull(runsById.get(slice.run().id()));
       byte[] part = dataOffset == 0 ? data : new byte[slice.length()];
       try {
-        readBytes(listed.run(), slice.offset(), part, slice.length());
-        verifySlice(listed.run(), slice, part);
+        Run run = openRun(listed);
+        readBytes(run, slice.offset(), part, slice.length());
+        verifySlice(run, listed.descriptor().checksum(), slice, part);
       } catch (DamagedRunException failure) {
         engine.getDamagedSegments().addSegment(listed.segmentId(), failure);
       }
@@ -199,6 +219,21 @@ final class RunExport {
     return data;
   }
 
+  /** Keeps only one run open, because one with packed rows is on the heap. */
+  private Run openRun(ListedRun listed) throws IOException {
+    if (openRun == null || !listed.equals(checkedRun)) {
+      openRun = listed.opener().openRun();
+      checkedRun = listed;
+      resetChecksum();
+    }
+    return openRun;
+  }
+
+  private void resetChecksum() {
+    checkedBytes = 0;
+    checksum.reset();
+  }
+
   private static void readBytes(Run run, long offset, byte[] target, int length)
       throws IOException {
     run.getFile().readUncachedBytes(run.getFileOffset() + offset, target, length);
@@ -208,11 +243,10 @@ final class RunExport {
    * Fails at the last slice of a damaged run, so that this server is repaired. The receiver
    * verifies the same checksum, but cannot tell where the damage arose.
    */
-  private void verifySlice(Run run, RunInfo.Slice slice, byte[] data) throws IOException {
-    if (!run.equals(checkedRun) || slice.offset() == 0) {
-      checkedRun = run;
-      checkedBytes = 0;
-      checksum.reset();
+  private void verifySlice(Run run, int expectedChecksum, RunInfo.Slice slice, byte[] data)
+      throws IOException {
+    if (slice.offset() == 0) {
+      resetChecksum();
     }
     if (checkedBytes < slice.offset()) {
       readSkippedBytes(run, slice.offset());
@@ -223,7 +257,7 @@ final class RunExport {
           data, (int) (checkedBytes - slice.offset()), (int) (endOffset - checkedBytes));
       checkedBytes = endOffset;
     }
-    if (slice.isLast() && (int) checksum.getValue() != run.getDescriptor().checksum()) {
+    if (slice.isLast() && (int) checksum.getValue() != expectedChecksum) {
       throw run.createDamageException(
           0, "the checksum of runBytes=" + checkedBytes + " does not match");
     }

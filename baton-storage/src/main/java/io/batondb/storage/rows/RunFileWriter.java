@@ -55,6 +55,13 @@ final class RunFileWriter implements Closeable {
     return new RunFileWriter(files, new FullDiskRetry(), Throttle.NONE, /* cached= */ false);
   }
 
+  /** Returns a writer whose file is not in {@code files}' directory. It must not be closed. */
+  static RunFileWriter createOnHeap(RunFiles files) {
+    var writer = new RunFileWriter(files, new FullDiskRetry(), Throttle.NONE);
+    writer.file = new RunFile(/* number= */ -1, new HeapFile());
+    return writer;
+  }
+
   /**
    * Returns a writer for an import that continues at {@code offset} of {@code file}, which {@link
    * #countSyncedImportBytes} has returned.

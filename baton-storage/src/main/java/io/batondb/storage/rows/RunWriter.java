@@ -56,14 +56,14 @@ final class RunWriter {
   private ByteBuffer block = ByteBuffer.allocate(2 * TARGET_BLOCK_BYTES);
   private long[] blockHashes = new long[64];
   private byte[] previousKey = new byte[64];
-  private State run = new State(Compression.NONE, 0);
+  private State run = new State(0, Compression.NONE, 0);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record PendingPage(byte[] separator, byte[] content, int filterLineCount) {}
 
   /** The run that is being written. */
   private static final class State {
-    final long id = ThreadLocalRandom.current().nextLong();
+    final long id;
     final Compression compression;
     final long fileOffset;
     final PageTable.Builder pageTable = new PageTable.Builder();
@@ -79,7 +79,8 @@ final class RunWriter {
     long maxPosition = Long.MIN_VALUE;
     long maxVersion = Long.MIN_VALUE;
 
-    State(Compression compression, long fileOffset) {
+    State(long id, Compression compression, long fileOffset) {
+      this.id = id;
       this.compression = compression;
       this.fileOffset = fileOffset;
     }
@@ -90,7 +91,12 @@ final class RunWriter {
   }
 
   void startRun(Compression compression) {
-    run = new State(compression, file.getLength());
+    startRun(compression, ThreadLocalRandom.current().nextLong());
+  }
+
+  /** Equal arguments and rows give equal bytes. No run with other bytes may have {@code runId}. */
+  void startRun(Compression compression, long runId) {
+    run = new State(runId, compression, file.getLength());
     checksum.reset();
     page.reset();
     pendingPages.clear();

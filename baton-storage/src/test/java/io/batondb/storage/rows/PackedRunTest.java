@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.port.CopyFailure;
 import io.batondb.core.port.Retention;
@@ -17,13 +16,13 @@ import io.batondb.protocol.schema.RowRange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -245,56 +244,96 @@ final class PackedRunTest {
     checkTables(1, model);
   }
 
-  /** Returns the listing or the failure, with {@code freeBytes} left on the disk. */
-  private Object tryListRuns(long freeBytes, long minPosition) throws IOException {
+  @ParameterizedTest(name = "minPosition={0}")
+  @ValueSource(longs = {0, 1})
+  void senderWithoutSpaceSendsItsPackedRows(long minPosition) throws IOException {
     flushNewKeys(3);
-    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
     restartStore(SETTINGS.withDiskReserve(RESERVE_BYTES));
-    RowStore.Snapshot snapshot = driver.getStore().openSnapshot(0);
-    return driver.awaitResult(
-        callback -> snapshot.listRuns(minPosition, callback::accept, callback::accept));
-  }
+    disk.setCapacityBytes(disk.getUsedBytes());
 
-  @Test
-  void senderBelowItsReserveListsAFullCopy() throws IOException {
-    assertThat(tryListRuns(RESERVE_BYTES / 2, 0)).isInstanceOf(List.class);
+    Copy copy = readCopy(minPosition);
+
+    disk.setCapacityBytes(Long.MAX_VALUE);
+    importCopy(copy, 1);
+    checkTables(1, model);
   }
 
   @Test
   void incrementLeavesTheReserve() throws IOException {
-    assertThat(tryListRuns(RESERVE_BYTES, 1)).isEqualTo(CopyFailure.NO_SPACE);
+    flushTables(/* tableCount= */ 1, 1);
+    disk.setCapacityBytes(disk.getUsedBytes() + RESERVE_BYTES);
+    restartStore(SETTINGS.withDiskReserve(RESERVE_BYTES));
+    RowStore.Snapshot snapshot = driver.getStore().openSnapshot(0);
+
+    Object result =
+        driver.awaitResult(
+            callback -> snapshot.listRuns(ROWS_PER_FLUSH / 2, callback::accept, callback::accept));
+
+    assertThat(result).isEqualTo(CopyFailure.NO_SPACE);
   }
 
-  /** An open bug: see journal/packed-runs.md. */
   @Test
-  @Tag("expected-failure")
-  void senderWithoutSpaceForItsPackedRowsListsAFullCopy() throws IOException {
-    Object result = tryListRuns(RESERVE_BYTES / 4 + 10_000, 0);
+  void incrementReadsNoPackedRunBelowItsPosition() {
+    int oldRunCount = 20;
+    flushNewKeys(oldRunCount);
+    long minPosition = nextPosition;
+    flushNewKeys(1);
+    long readCount = disk.getReadCount();
 
-    assertThatThrownBy(() -> assertThat(result).as("listing").isInstanceOf(List.class))
-        .as("an expected failure; remove the mark if the bug is fixed")
-        .hasMessageContaining("listing");
+    assertThat(readCopy(minPosition).runs()).hasSize(TABLE_COUNT);
+
+    assertThat(disk.getReadCount() - readCount).isLessThan((long) oldRunCount * TABLE_COUNT);
   }
+
+  private record Copy(List<RunInfo> runs, Map<RunInfo.Slice, byte[]> dataBySlice) {}
 
   private List<RunInfo> copyRuns(long minPosition, int targetKeyspace) {
+    Copy copy = readCopy(minPosition);
+    importCopy(copy, targetKeyspace);
+    return copy.runs();
+  }
+
+  /** Reads the first halves of all runs and then the second ones, so each run is opened twice. */
+  private Copy readCopy(long minPosition) {
     RowStore.Snapshot snapshot = driver.getStore().openSnapshot(0);
     List<RunInfo> runs =
         driver.awaitResult(
             callback -> snapshot.listRuns(minPosition, callback, _ -> StoreDriver.failOnDamage()));
-    List<RunInfo.Slice> slices =
-        runs.stream().map(run -> new RunInfo.Slice(run, 0, (int) run.sizeBytes())).toList();
-    byte[] data =
-        driver.awaitResult(
-            callback -> snapshot.readRuns(slices, callback, StoreDriver::failOnDamage));
+    Map<RunInfo.Slice, byte[]> dataBySlice = new HashMap<>();
+    for (int half = 0; half < 2; half++) {
+      for (RunInfo run : runs) {
+        RunInfo.Slice slice = splitRun(run).get(half);
+        dataBySlice.put(
+            slice,
+            driver.awaitResult(callback ->
+                snapshot.readRuns(List.of(slice), callback, StoreDriver::failOnDamage)));
+      }
+    }
     snapshot.release();
+    return new Copy(runs, dataBySlice);
+  }
+
+  private static List<RunInfo.Slice> splitRun(RunInfo run) {
+    int halfBytes = (int) run.sizeBytes() / 2;
+    return List.of(
+        new RunInfo.Slice(run, 0, halfBytes),
+        new RunInfo.Slice(run, halfBytes, (int) run.sizeBytes() - halfBytes));
+  }
+
+  private void importCopy(Copy copy, int targetKeyspace) {
+    List<RunInfo> runs = copy.runs();
     RunImport target = driver.getStore().openImport(0);
-    target.appendBytes(slices, data, _ -> {}, StoreDriver::failOnDamage);
+    for (RunInfo run : runs) {
+      for (RunInfo.Slice slice : splitRun(run)) {
+        target.appendBytes(
+            List.of(slice), copy.dataBySlice().get(slice), _ -> {}, StoreDriver::failOnDamage);
+      }
+    }
     driver.<Boolean>awaitResult(callback ->
         target.syncRuns(
             runs,
             () -> target.addRuns(targetKeyspace, () -> callback.accept(true)),
             _ -> StoreDriver.failOnDamage()));
-    return runs;
   }
 
   private void mergeKeyspace(int sourceKeyspace, int targetKeyspace) {
