@@ -184,6 +184,9 @@ final class FrameHandler extends ByteToMessageDecoder {
     try {
       CODEC.encodeInto(
           Frame.forResponse(VERSION, streamId, null, payload, warnings, message), 0, output);
+      if (message instanceof EncodedRows rows) {
+        rows.appendRows(output);
+      }
     } catch (IllegalArgumentException e) {
       Message error =
           ErrorResponses.createError(

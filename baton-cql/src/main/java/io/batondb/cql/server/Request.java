@@ -9,7 +9,6 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.error.WriteTimeout;
-import com.datastax.oss.protocol.internal.response.result.DefaultRows;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.RowsMetadata;
 import com.datastax.oss.protocol.internal.response.result.SetKeyspace;
@@ -275,7 +274,7 @@ final class Request {
   }
 
   private static Message createRows(StatementResult.Rows rows, boolean omitsMetadata) {
-    return new DefaultRows(
+    return new EncodedRows(
         omitsMetadata
             ? new RowsMetadata(rows.columns().size(), rows.pagingState(), null, null)
             : new RowsMetadata(rows.columns(), rows.pagingState(), null, null),

@@ -4,8 +4,6 @@ import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
 import io.batondb.client.AtomicResult;
 import io.batondb.cql.value.WireValues;
 import io.batondb.protocol.schema.ColumnType;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +22,14 @@ record ConditionResult(TableView table, List<TableColumn> columns) {
     shown.forEach(column ->
         specs.add(
             table.createSpec(column.name(), specs.size(), WireValues.getRawType(column.type()))));
-    var rows = new ArrayDeque<List<@Nullable ByteBuffer>>();
+    var rows = new RowBuffer();
     for (int index = 0; index < Math.max(1, currentRows.size()); index++) {
-      var cells = new ArrayList<@Nullable ByteBuffer>(specs.size());
-      cells.add(WireValues.encode(ColumnType.BOOLEAN, result.applied()));
+      rows.addCell(WireValues.encode(ColumnType.BOOLEAN, result.applied()));
       for (TableColumn column : shown) {
         Object value = currentRows.get(index).get(column.name());
-        cells.add(value == null ? null : WireValues.encode(column.type(), value));
+        rows.addCell(value == null ? null : WireValues.encode(column.type(), value));
       }
-      rows.add(cells);
+      rows.endRow();
     }
     return new StatementResult.Rows(specs, rows, null);
   }

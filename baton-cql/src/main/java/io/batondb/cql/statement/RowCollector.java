@@ -6,37 +6,30 @@ import io.batondb.cql.value.WireValues;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Serializes the selected columns of the rows of one page, or of a whole result. */
 final class RowCollector implements RangeCursor.RowConsumer {
-  /** A page ends with the row at which its cells take this much memory. */
+  /** A page ends with the row at which its cells have this size. */
   private static final long MAX_PAGE_BYTES = 8 << 20;
 
   private static final long MAX_RESULT_BYTES = 64 << 20;
-
-  /** A cell is a buffer and its array. */
-  private static final int CELL_OVERHEAD_BYTES = 80;
 
   private final RangeReader reader;
   private final RowCodec codec;
   private final List<TableColumn> columns;
   private final long rowLimit;
   private final boolean isPaged;
-  private final Queue<List<@Nullable ByteBuffer>> rows = new ArrayDeque<>(1);
+  private final RowBuffer rows = new RowBuffer();
   private final int[] fieldBounds;
 
   /** Null unless a key column is selected. */
   private final @Nullable Object @Nullable [] keyValues;
 
   private long byteCount;
+  private int countedCapacityBytes;
 
   RowCollector(
       RangeReader reader,
@@ -56,59 +49,63 @@ final class RowCollector implements RangeCursor.RowConsumer {
       selectsKey |= column.isKey();
     }
     keyValues = selectsKey ? new Object[columnCount] : null;
+    countCapacity();
   }
 
-  Queue<List<@Nullable ByteBuffer>> getRows() {
+  RowBuffer getRows() {
     return rows;
   }
 
   @Override
   public long getCapacity() {
-    return isPaged && byteCount >= MAX_PAGE_BYTES ? 0 : rowLimit - rows.size();
+    return isPaged && rows.getLength() >= MAX_PAGE_BYTES ? 0 : rowLimit - rows.getRowCount();
   }
 
   @Override
   public void acceptRow(byte[] data, RowBlock.Reader row) {
-    rows.add(serializeRow(data, row));
-  }
-
-  /** Returns the cells of {@code row}, which count towards the limits. */
-  List<@Nullable ByteBuffer> serializeRow(byte[] data, RowBlock.Reader row) {
     codec.locateFields(data, row, fieldBounds);
     if (keyValues != null) {
       codec.decodeKey(data, row, keyValues);
     }
-    long startBytes = byteCount;
-    var cells = new ArrayList<@Nullable ByteBuffer>(columns.size());
     for (TableColumn column : columns) {
-      ByteBuffer cell = serializeCell(data, column);
-      cells.add(cell);
-      byteCount += cell == null ? Long.BYTES : CELL_OVERHEAD_BYTES + cell.remaining();
-      if (byteCount > MAX_RESULT_BYTES) {
-        throw CqlException.invalid(
-            "the result takes more than %d bytes of memory; set a page size, or select less",
-            MAX_RESULT_BYTES);
-      }
+      addCell(data, column);
+      countCapacity();
     }
-    byteCount += CELL_OVERHEAD_BYTES;
-    reader.reserveBytes(byteCount - startBytes);
-    return cells;
+    rows.endRow();
   }
 
-  private @Nullable ByteBuffer serializeCell(byte[] data, TableColumn column) {
-    ColumnType type = column.type();
-    if (column.isKey()) {
-      return WireValues.encode(
-          type, Objects.requireNonNull(Objects.requireNonNull(keyValues)[column.index()]));
+  private void countCapacity() {
+    if (rows.getCapacityBytes() > countedCapacityBytes) {
+      addMemory(rows.getCapacityBytes() - countedCapacityBytes);
+      countedCapacityBytes = rows.getCapacityBytes();
     }
+  }
+
+  /** Counts {@code addedBytes} towards the limits of the result and of the server. */
+  void addMemory(long addedBytes) {
+    byteCount += addedBytes;
+    if (byteCount > MAX_RESULT_BYTES) {
+      throw CqlException.invalid(
+          "the result takes more than %d bytes of memory; set a page size, or select less",
+          MAX_RESULT_BYTES);
+    }
+    reader.reserveBytes(addedBytes);
+  }
+
+  private void addCell(byte[] data, TableColumn column) {
+    ColumnType type = column.type();
     int start = fieldBounds[2 * column.index()];
     int end = fieldBounds[2 * column.index() + 1];
-    if (start < 0) {
-      return null;
+    if (column.isKey()) {
+      rows.addCell(
+          WireValues.encode(
+              type, Objects.requireNonNull(Objects.requireNonNull(keyValues)[column.index()])));
+    } else if (start < 0) {
+      rows.addCell(null);
+    } else if (type.isText() || type == ColumnType.BLOB) {
+      rows.addCell(data, start, end - start);
+    } else {
+      rows.addCell(WireValues.encode(type, RowCodec.decodeField(type, data, start, end)));
     }
-    // A copy, because a slice would keep the columns that are not selected in memory.
-    return type.isText() || type == ColumnType.BLOB
-        ? ByteBuffer.wrap(Arrays.copyOfRange(data, start, end))
-        : WireValues.encode(type, RowCodec.decodeField(type, data, start, end));
   }
 }

@@ -10,14 +10,12 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowRange;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectExecution implements Execution {
   private static final Set<Permission> PERMISSIONS = Set.of(Permission.READ);
   private static final int RANGE_OVERHEAD_BYTES = 100;
+  private static final int ORDERED_ROW_OVERHEAD_BYTES = 80;
 
   private final SelectStatement statement;
   private final TableView table;
@@ -94,7 +93,7 @@ final class SelectExecution implements Execution {
     }
     return readRanges(reader, ranges, start, collector)
         .thenApply(next -> {
-          long remainingRowCount = rowLimit - collector.getRows().size();
+          long remainingRowCount = rowLimit - collector.getRows().getRowCount();
           return createResult(
               collector.getRows(),
               next.isEmpty() || remainingRowCount == 0
@@ -113,8 +112,7 @@ final class SelectExecution implements Execution {
         .readRows(first);
   }
 
-  private StatementResult createResult(
-      Queue<List<@Nullable ByteBuffer>> rows, @Nullable ByteBuffer pagingState) {
+  private StatementResult createResult(RowBuffer rows, @Nullable ByteBuffer pagingState) {
     return new StatementResult(
         new StatementResult.Rows(statement.getResultColumns(), rows, pagingState), null);
   }
@@ -137,9 +135,10 @@ final class SelectExecution implements Execution {
         };
     return readRanges(reader, ranges, start, counter)
         .thenApply(_ -> {
-          var cells = new ArrayList<@Nullable ByteBuffer>();
-          cells.add(WireValues.encode(ColumnType.BIGINT, counter.rowCount));
-          return createResult(new ArrayDeque<>(List.of(cells)), null);
+          var rows = new RowBuffer();
+          rows.addCell(WireValues.encode(ColumnType.BIGINT, counter.rowCount));
+          rows.endRow();
+          return createResult(rows, null);
         });
   }
 
@@ -158,7 +157,8 @@ final class SelectExecution implements Execution {
     return reads.thenApply(_ -> createResult(merger.sortRows(), null));
   }
 
-  private record OrderedRow(byte[] orderKey, List<@Nullable ByteBuffer> cells) {}
+  /** {@code start} and {@code end} are offsets in the collector's buffer. */
+  private record OrderedRow(byte[] orderKey, int start, int end) {}
 
   private final class RowMerger implements RangeCursor.RowConsumer {
     private final RowCollector collector;
@@ -194,7 +194,12 @@ final class SelectExecution implements Execution {
                       /* reverse= */ false)
                   .lowerKey());
       byte[] orderKey = Arrays.copyOfRange(bound, RowKeys.getPrefixLength(bound, 0), bound.length);
-      rows.add(new OrderedRow(orderKey, collector.serializeRow(data, row)));
+      int start = collector.getRows().getLength();
+      collector.acceptRow(data, row);
+      int end = collector.getRows().getLength();
+      // The sorted result is a second copy.
+      collector.addMemory(ORDERED_ROW_OVERHEAD_BYTES + orderKey.length + end - start);
+      rows.add(new OrderedRow(orderKey, start, end));
       keyRowCount++;
     }
 
@@ -203,14 +208,14 @@ final class SelectExecution implements Execution {
     }
 
     /** The sort is stable, so equal rows stay in the order of their partition keys. */
-    Queue<List<@Nullable ByteBuffer>> sortRows() {
+    RowBuffer sortRows() {
       Comparator<OrderedRow> order =
           Comparator.comparing(OrderedRow::orderKey, Arrays::compareUnsigned);
-      var sorted = new ArrayDeque<List<@Nullable ByteBuffer>>();
+      var sorted = new RowBuffer();
       rows.stream()
           .sorted(statement.isReversed() ? order.reversed() : order)
           .limit(rowLimit)
-          .forEachOrdered(row -> sorted.add(row.cells()));
+          .forEachOrdered(row -> sorted.copyRow(collector.getRows(), row.start(), row.end()));
       return sorted;
     }
   }

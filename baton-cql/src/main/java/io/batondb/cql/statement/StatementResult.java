@@ -4,7 +4,6 @@ import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
 import io.batondb.protocol.Receipt;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +19,5 @@ public record StatementResult(@Nullable Rows rows, @Nullable Receipt receipt) {
    * @param data the serialized cells of each row, in the order of {@code columns}
    * @param pagingState null after the last page
    */
-  public record Rows(
-      List<ColumnSpec> columns,
-      Queue<List<@Nullable ByteBuffer>> data,
-      @Nullable ByteBuffer pagingState) {}
+  public record Rows(List<ColumnSpec> columns, RowBuffer data, @Nullable ByteBuffer pagingState) {}
 }

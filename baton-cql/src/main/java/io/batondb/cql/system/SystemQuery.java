@@ -2,6 +2,7 @@ package io.batondb.cql.system;
 
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
+import io.batondb.cql.statement.RowBuffer;
 import io.batondb.cql.statement.StatementResult;
 import io.batondb.cql.syntax.CqlException;
 import io.batondb.cql.syntax.Relation;
@@ -9,7 +10,6 @@ import io.batondb.cql.syntax.Statement;
 import io.batondb.cql.syntax.Term;
 import io.netty.util.NetUtil;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -138,12 +138,11 @@ public final class SystemQuery {
               .collect(Collectors.toSet());
       rows = rows.filter(row -> values.contains(encodeCell(row, filter.column())));
     }
-    var data = new ArrayDeque<List<@Nullable ByteBuffer>>();
+    var data = new RowBuffer();
     rows.limit(limit)
         .forEach(row -> {
-          var cells = new ArrayList<@Nullable ByteBuffer>();
-          selectedColumns.forEach(column -> cells.add(encodeCell(row, column)));
-          data.add(cells);
+          selectedColumns.forEach(column -> data.addCell(encodeCell(row, column)));
+          data.endRow();
         });
     return new StatementResult.Rows(resultColumns, data, null);
   }
