@@ -9,6 +9,8 @@
 | Waiting for a change | The client polls every 15 ms, and holds all state in the cursor. | Long polls: a page needs several servers, so it would wait for the slowest, or need state between pages. |
 | Which cluster | The Active, up to the position that the Standby has reported. | The Standby: a consumer beside the Active would add a round trip between sites to each poll. |
 | Where an added feed begins | 1.5 s after the change, which the command waits out. Every replica has then kept an earlier record, which proves that its log has no gap. | At once: a replica that had truncated its log a moment later could not tell that from an expired cursor. The first version also hid the earlier changes, and a second reader showed that a start from fast clocks then hid later ones too. |
+| A start from fast clocks | `repair-time` discards it. | Ignoring it only while it is in the future: once that time had come, a replica that was rebuilt before it passed as complete. |
+| The cursor of a copy | It has the stream's checksum from its first page on. | Only a position: after `recover --allow-empty` and new writes past it, the consumer skipped changes without an error, in all three seeds of its test. |
 | The cursor's checksum | 32 bits, so that 1,024 partitions just fit in a request line. | |
 | An expired cursor whose log still exists | An error all the same, so that the behavior does not depend on when the log is truncated. | |
 

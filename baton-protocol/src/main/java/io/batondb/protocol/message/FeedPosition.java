@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * Where a consumer of a table's changes continues in one partition.
  *
  * @param position the changes up to this stream position have been returned, or are not needed
- * @param checksum the low half of the stream's checksum at {@code position}, if the kind is CHECKED
+ * @param checksum the low half of the stream's checksum at {@code position}, if the kind is
+ *     CHECKED, and for COPY from its first page on
  * @param lastKey for COPY, the key after which the rows continue; null before the first page
  */
 public record FeedPosition(

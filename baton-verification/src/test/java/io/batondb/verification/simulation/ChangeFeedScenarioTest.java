@@ -315,7 +315,7 @@ final class ChangeFeedScenarioTest {
   void cursorBeyondAnEmptiedStreamGetsAnErrorAtOnce(long seed) {
     startSimulation(seed, DeploymentSettings.DEFAULT, DAY);
     simulation.runFor(Duration.ofSeconds(20));
-    String cursor = emptyStreamsAfterLatestCursor();
+    String cursor = emptyStreamsAfterFirstCursor(ChangeOptions.Start.LATEST);
 
     assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
         .hasMessageContaining("is not in the stream");
@@ -323,8 +323,17 @@ final class ChangeFeedScenarioTest {
 
   @SeededTest
   void firstCursorGetsAnErrorAfterAnEmptiedStreamHasGrownPastIt(long seed) {
+    assertErrorAfterRegrowth(seed, ChangeOptions.Start.LATEST);
+  }
+
+  @SeededTest
+  void cursorOfACopyGetsAnErrorAfterAnEmptiedStreamHasGrownPastIt(long seed) {
+    assertErrorAfterRegrowth(seed, ChangeOptions.Start.COPY);
+  }
+
+  private void assertErrorAfterRegrowth(long seed, ChangeOptions.Start start) {
     startSimulation(seed, DeploymentSettings.DEFAULT, DAY);
-    String cursor = emptyStreamsAfterLatestCursor();
+    String cursor = emptyStreamsAfterFirstCursor(start);
     writing = true;
     writeNextRow();
     simulation.runFor(Duration.ofSeconds(40));
@@ -333,10 +342,9 @@ final class ChangeFeedScenarioTest {
         .hasMessageContaining("is not in the stream");
   }
 
-  private String emptyStreamsAfterLatestCursor() {
+  private String emptyStreamsAfterFirstCursor(ChangeOptions.Start start) {
     stopWrites();
-    String cursor =
-        readPage(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.LATEST)).getCursor();
+    String cursor = readPage(ChangeOptions.DEFAULT.withStart(start)).getCursor();
     Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
     simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
     simulation.getDeployment().getThirdCluster().getServers().forEach(SimulatedServer::cutPower);

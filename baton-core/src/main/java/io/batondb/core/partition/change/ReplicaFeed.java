@@ -114,7 +114,17 @@ public final class ReplicaFeed {
     }
     switch (position.kind()) {
       case LATEST -> readFirstCursor(position.partition(), endPosition, endPosition, onRead);
-      case COPY -> readRows(table.id(), position, endPosition, onRead);
+      case COPY -> {
+        if (position.lastKey() == null) {
+          findStart(
+              position.partition(),
+              endPosition,
+              start -> readRows(table.id(), start, endPosition, onRead),
+              onRead);
+        } else {
+          readRows(table.id(), position, endPosition, onRead);
+        }
+      }
       case OLDEST -> readOldest(table, position, endPosition, maxBytes, onRead);
       case UNCHECKED, CHECKED ->
           readRecords(
@@ -170,19 +180,26 @@ public final class ReplicaFeed {
     return new Read(new Result(Status.READ, next, endPosition, List.of()), records);
   }
 
-  /**
-   * Returns a cursor after {@code position} with its checksum. Without one, it would skip the first
-   * changes of a stream that a recovery has emptied and that has grown past the position again.
-   */
   private void readFirstCursor(
       int partition, long position, long endPosition, Consumer<Read> onRead) {
+    findStart(
+        partition,
+        position,
+        start -> onRead.accept(createRead(start, endPosition, List.of())),
+        onRead);
+  }
+
+  /**
+   * Gives {@code onStart} the cursor after {@code position}, with its checksum. Without one, it
+   * would skip the first changes of a stream that a recovery has emptied and that has grown past
+   * the position again.
+   */
+  private void findStart(
+      int partition, long position, Consumer<FeedPosition> onStart, Consumer<Read> onRefusal) {
     LongConsumer onChecksum =
         checksum ->
-            onRead.accept(
-                createRead(
-                    new FeedPosition(partition, Kind.CHECKED, position, (int) checksum, null),
-                    endPosition,
-                    List.of()));
+            onStart.accept(
+                new FeedPosition(partition, Kind.CHECKED, position, (int) checksum, null));
     StreamHead head = log.getHead();
     if (position == head.position()) {
       onChecksum.accept(head.getPoint().checksum());
@@ -194,7 +211,7 @@ public final class ReplicaFeed {
             1,
             records -> {
               if (records.isEmpty() || records.getFirst().getPreviousPosition() != position) {
-                onRead.accept(
+                onRefusal.accept(
                     createRefusal(
                         Status.UNAVAILABLE, new FeedPosition(partition, Kind.UNCHECKED, position)));
               } else {
@@ -323,7 +340,6 @@ public final class ReplicaFeed {
       return;
     }
     byte[] lastKey = position.lastKey();
-    long startPosition = lastKey == null ? endPosition : position.position();
     context
         .rowStore()
         .read(
@@ -338,9 +354,9 @@ public final class ReplicaFeed {
               var next =
                   new FeedPosition(
                       position.partition(),
-                      page.lastKey() == null ? Kind.UNCHECKED : Kind.COPY,
-                      startPosition,
-                      0,
+                      page.lastKey() == null ? Kind.CHECKED : Kind.COPY,
+                      position.position(),
+                      position.checksum(),
                       page.lastKey());
               var read =
                   new Read(
