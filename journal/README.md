@@ -149,6 +149,9 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Tests on real processes](process-tests.md)
 - [Mutation checks: the tests can fail](mutation-checks.md)
 - [The test cycle](test-cycle.md)
+- [Exemptions that let the checks pass a fault](checker-exemptions.md)
+- [Tests that failed on an overloaded machine](load-dependent-tests.md)
+- [Why one random seed in 1,200 failed](random-seed-failures.md)
 
 ## Bugs
 
@@ -165,9 +168,8 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [A busy connection never got a newly granted permission](busy-connection-ignores-granted-permission.md)
 - [Reads of the log for a returning peer have no limit in sum](catch-up-reads-in-sum.md)
 - [A link that caught up over a slow network was reported as stalled](catching-up-link-reported-stalled.md)
-- [Exemptions that let the checks pass a fault](checker-exemptions.md)
 - [The check of exports required rows that the log had released](checker-requires-released-rows.md)
-- [A caller that knows a chunk's hash can save the chunk without its rows (open)](chunk-without-its-rows.md)
+- [A caller that knows a chunk's hash can save the chunk without its rows](chunk-without-its-rows.md)
 - [A busy client never saved a row again after an outage](client-never-recovers-after-outage.md)
 - [RocksDB refused all compactions although the disk had space](compaction-reservations-leak.md)
 - [`complete` without `chunkCount` closed a load short after a replay](complete-after-replay-closes-load-short.md)
@@ -242,7 +244,6 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [A row can exceed the size limit in a link's target (no bug)](link-row-exceeds-limit.md)
 - [After `repair-time` on its source, a link lost later writes and deletes](link-sends-unrepaired-versions.md)
 - [A link waited for a server that could not have its log](link-waits-for-server-without-log.md)
-- [Tests that failed on an overloaded machine](load-dependent-tests.md)
 - [A load that a restored role store had forgotten could not be repeated](load-id-unusable-after-role-store-restore.md)
 - [A load that started during an outage ignored `--timeout`](load-ignores-timeout-at-start.md)
 - [The runbook advised a new id for a load that `recover` had lost](load-lost-in-last-resort.md)
@@ -289,7 +290,6 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [After the promotion of a half-rewound cluster, loads and links skipped missing rows](promotion-during-rewind.md)
 - [A server with a wrong provisional time failed a load](provisional-time-fails-load.md)
 - [`queryAll` read its later pages with the caller's array](query-all-keeps-callers-key.md)
-- [Why one random seed in 1,200 failed](random-seed-failures.md)
 - [A backlog of reads exhausted the heap](read-backlog-exhausts-heap.md)
 - [A read never completed once the client's heap was full](read-hangs-after-client-heap-exhaustion.md)
 - [A restarted server was ready while it was far behind](ready-while-behind.md)
