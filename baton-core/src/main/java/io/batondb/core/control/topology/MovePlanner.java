@@ -38,6 +38,7 @@ public final class MovePlanner {
   private final Conditions conditions;
   private final int sharedLimit;
   private final int replicaCount;
+  private final long zoneCount;
   private final Set<Integer> usableServerIds;
   private final List<Integer> drainingServerIds;
   private final Set<Integer> movingPartitions;
@@ -99,6 +100,7 @@ public final class MovePlanner {
     replicaCount = Placement.getReplicaCount(topology, cluster);
     drainingServerIds = topology.drainingServerIds();
     replicas = new ReplicaMap(topology.getServers(cluster), topology.getPlacement(cluster));
+    zoneCount = usableServerIds.stream().map(replicas::getZoneIndex).distinct().count();
     sharedLimit =
         replicas.computeSharedLimit(conditions.usableServerIds(), topology.partitionCount());
     movingPartitions = new HashSet<>(conditions.joiningServerIds().keySet());
@@ -278,11 +280,15 @@ public final class MovePlanner {
                 .thenComparingLong(candidate -> -candidate.sourceCount()));
   }
 
-  /** Returns the mean count of the usable servers in the zones of two servers. */
+  /**
+   * Returns the mean count of the usable servers in the zones of two servers. With more zones than
+   * replicas, the zones even out too, so it is the mean of all.
+   */
   private double computeZoneMean(int firstId, int secondId, ToLongFunction<Integer> count) {
     return conditions.usableServerIds().stream()
         .filter(serverId ->
-            replicas.getZoneIndex(serverId) == replicas.getZoneIndex(firstId)
+            zoneCount > Placement.REPLICA_COUNT
+                || replicas.getZoneIndex(serverId) == replicas.getZoneIndex(firstId)
                 || replicas.getZoneIndex(serverId) == replicas.getZoneIndex(secondId))
         .mapToLong(count)
         .average()

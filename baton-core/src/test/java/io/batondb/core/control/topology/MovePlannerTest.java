@@ -226,7 +226,7 @@ class MovePlannerTest {
   }
 
   @ParameterizedTest(name = "zoneCount={0}")
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 3, 6, 18})
   void growthCopiesAlmostOnlyToTheNewServers(int zoneCount) {
     List<ServerInfo> servers = createServers(18, zoneCount);
     List<Integer> serverIds = servers.stream().map(ServerInfo::id).toList();
