@@ -1,5 +1,7 @@
 package io.batondb.storage.rows;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
@@ -21,7 +23,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * and replays the uncheckpointed writes after a restart.
  */
 final class RetentionModelTest {
-  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 2);
+  private static final int SEED_COUNT = 2;
   private static final int STEP_COUNT = 500;
   private static final int KEYSPACE_COUNT = 2;
   private static final int TABLE_ID = TestRows.TABLE_ID;
@@ -58,6 +59,8 @@ final class RetentionModelTest {
   private SplittableRandom random;
   private StoreDriver driver;
   private ExpiryRule rule;
+  private boolean packsRuns;
+  private boolean hasRecoveredPackedRun;
   private boolean hasBoundedQueries;
   private long ttlMicros;
   private long graceMicros;
@@ -68,7 +71,7 @@ final class RetentionModelTest {
   static Stream<Object[]> generateCases() {
     return Stream.of(TtlKind.values())
         .flatMap(kind ->
-            LongStream.range(0, SEED_COUNT)
+            ModelSeeds.generateSeeds(SEED_COUNT)
                 .boxed()
                 .flatMap(seed ->
                     Stream.of(
@@ -81,6 +84,21 @@ final class RetentionModelTest {
   @MethodSource("generateCases")
   void reclamationNeverChangesAnAnswer(
       TtlKind kind, long seed, long tableTtlMicros, boolean deletesRanges) throws IOException {
+    runSteps(kind, seed, tableTtlMicros, deletesRanges);
+  }
+
+  /** Other tables get the same keys, so that flushes pack the checked one between them. */
+  @ParameterizedTest(name = "{0}, seed={1}, ttlMicros={2}, rangeDeletes={3}")
+  @MethodSource("generateCases")
+  void reclamationOfPackedRunsNeverChangesAnAnswer(
+      TtlKind kind, long seed, long tableTtlMicros, boolean deletesRanges) throws IOException {
+    packsRuns = true;
+    runSteps(kind, seed, tableTtlMicros, deletesRanges);
+    assertThat(hasRecoveredPackedRun).as("a restart has found a packed run").isTrue();
+  }
+
+  private void runSteps(TtlKind kind, long seed, long tableTtlMicros, boolean deletesRanges)
+      throws IOException {
     hasBoundedQueries = deletesRanges;
     ttlMicros = tableTtlMicros;
     graceMicros = ttlMicros * 2 / 5;
@@ -102,6 +120,11 @@ final class RetentionModelTest {
         if (deletesRanges && random.nextInt(3) == 0) {
           runRangeStep(random.nextInt(KEYSPACE_COUNT));
         }
+      }
+      if (packsRuns) {
+        writeRows(0, createRows());
+        checkpointAndSetRetention();
+        restartStore();
       }
       deleteAndReclaimAllRows();
     } finally {
@@ -183,6 +206,24 @@ final class RetentionModelTest {
     nextPosition += rows.rowCount();
     models.get(keyspace).writeBatch(batch);
     applyOperation(store -> store.write(keyspace, List.of(batch)));
+    if (packsRuns) {
+      writeOtherTables(keyspace);
+    }
+  }
+
+  private void writeOtherTables(int keyspace) {
+    var rows = new RowBlock.Builder();
+    rows.add(
+        TestRows.createTimestampKey(random.nextInt(20), nowMicros / (ttlMicros / 2) * (ttlMicros / 2)),
+        TestRows.createValue(nowMicros, 9),
+        nowMicros);
+    RowBlock row = rows.build();
+    List<RowBatch> batches =
+        IntStream.rangeClosed(0, RunFlush.MIN_PACKED_TABLE_COUNT)
+            .filter(tableId -> tableId != TABLE_ID)
+            .mapToObj(tableId -> new RowBatch(tableId, nextPosition++, nowMicros, row))
+            .toList();
+    applyOperation(store -> store.write(keyspace, batches));
   }
 
   private void applyOperation(Consumer<LocalRowStore> operation) {
@@ -249,6 +290,7 @@ final class RetentionModelTest {
   private void restartStore() throws IOException {
     driver.close();
     snapshots.clear();
+    hasRecoveredPackedRun |= StoreDriver.hasPackedRun(directory);
     driver = new StoreDriver(directory, BUFFER_BYTES);
     for (Consumer<LocalRowStore> operation : uncheckpointedOperations) {
       operation.accept(driver.getStore());
@@ -273,6 +315,10 @@ final class RetentionModelTest {
     nowMicros += 10 * ttlMicros;
     checkpointAndSetRetention();
     driver.runUntil(() -> {
+      // An idle store unpacks for garbage only once a minute; these writes make it do so earlier.
+      for (int keyspace = 0; packsRuns && keyspace < KEYSPACE_COUNT; keyspace++) {
+        writeOtherTables(keyspace);
+      }
       driver.checkpointStates(Map.of());
       return IntStream.range(0, KEYSPACE_COUNT)
           .allMatch(keyspace -> driver.readPage(keyspace, allRows).rows().rowCount() == 0);

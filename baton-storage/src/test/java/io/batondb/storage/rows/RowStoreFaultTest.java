@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * replays that from the recovered position. Compactions of every kind run all the time.
  */
 final class RowStoreFaultTest {
-  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 12);
+  private static final int SEED_COUNT = 12;
   private static final int STEP_COUNT = 500;
   private static final int KEYSPACE_COUNT = 3;
   private static final int MANY_TABLE_COUNT = 12;
@@ -68,7 +68,7 @@ final class RowStoreFaultTest {
   private boolean checkpointInProgress;
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, SEED_COUNT);
+    return ModelSeeds.generateSeeds(SEED_COUNT);
   }
 
   @AfterEach

@@ -28,10 +28,11 @@ import org.junit.jupiter.params.provider.MethodSource;
  * ones, as a replica does.
  */
 final class RowStoreModelTest {
-  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 8);
+  private static final int SEED_COUNT = 8;
   private static final int STEP_COUNT = 1200;
   private static final int[] KEYSPACES = {0, 1, Integer.MAX_VALUE};
-  private static final int TABLE_COUNT = 2;
+  private static final int FEW_TABLE_COUNT = 2;
+  private static final int MANY_TABLE_COUNT = RunFlush.MIN_PACKED_TABLE_COUNT + 4;
 
   @TempDir Path directory;
 
@@ -42,16 +43,31 @@ final class RowStoreModelTest {
   private SplittableRandom random;
   private StoreDriver driver;
   private RowStoreSettings settings;
+  private int tableCount;
   private long nextPosition;
+  private boolean hasRecoveredPackedRun;
   private boolean checkpointInProgress;
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, SEED_COUNT);
+    return ModelSeeds.generateSeeds(SEED_COUNT);
   }
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void randomOperationsMatchTheModel(long seed) throws IOException {
+    tableCount = FEW_TABLE_COUNT;
+    runSteps(seed);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void randomOperationsOnPackedRunsMatchTheModel(long seed) throws IOException {
+    tableCount = MANY_TABLE_COUNT;
+    runSteps(seed);
+    assertThat(hasRecoveredPackedRun).as("a restart has found a packed run").isTrue();
+  }
+
+  private void runSteps(long seed) throws IOException {
     random = new SplittableRandom(seed);
     // With the small cache, compactions read the real files without the page cache.
     settings =
@@ -60,7 +76,10 @@ final class RowStoreModelTest {
     driver = new StoreDriver(directory, settings);
     try {
       for (int step = 0; step < STEP_COUNT; step++) {
-        runRandomStep(KEYSPACES[random.nextInt(KEYSPACES.length)], random.nextInt(TABLE_COUNT));
+        runRandomStep(KEYSPACES[random.nextInt(KEYSPACES.length)], random.nextInt(tableCount));
+        if (tableCount == MANY_TABLE_COUNT && random.nextInt(8) == 0) {
+          writeAllTables(KEYSPACES[random.nextInt(KEYSPACES.length)]);
+        }
       }
       restartStore();
     } finally {
@@ -72,9 +91,7 @@ final class RowStoreModelTest {
     RowModel model = models.computeIfAbsent(keyspace, _ -> new RowModel());
     int choice = random.nextInt(1000);
     if (choice < 550) {
-      RowBatch batch = createBatch(tableId);
-      model.writeBatch(batch);
-      applyOperation(store -> store.write(keyspace, List.of(batch)));
+      writeBatch(keyspace, tableId);
     } else if (choice < 590) {
       RowBlock keys = createBatch(tableId).rows();
       model.removeKeys(tableId, keys);
@@ -103,6 +120,22 @@ final class RowStoreModelTest {
     } else {
       checkCurrentRows(keyspace, createQuery(tableId));
     }
+  }
+
+  /** A flush packs only if many tables of one keyspace have rows in it. */
+  private void writeAllTables(int keyspace) {
+    for (int tableId = 0; tableId < tableCount; tableId++) {
+      writeBatch(keyspace, tableId);
+    }
+    if (random.nextBoolean()) {
+      startCheckpoint();
+    }
+  }
+
+  private void writeBatch(int keyspace, int tableId) {
+    RowBatch batch = createBatch(tableId);
+    models.computeIfAbsent(keyspace, _ -> new RowModel()).writeBatch(batch);
+    applyOperation(store -> store.write(keyspace, List.of(batch)));
   }
 
   private void applyOperation(Consumer<LocalRowStore> operation) {
@@ -205,13 +238,14 @@ final class RowStoreModelTest {
     driver.runUntil(() -> !checkpointInProgress);
     driver.close();
     snapshots.clear();
+    hasRecoveredPackedRun |= StoreDriver.hasPackedRun(directory);
     driver = new StoreDriver(directory, settings);
     assertThat(driver.getStore().getRecoveredStateKeys()).isEqualTo(checkpointedStates.keySet());
     checkpointedStates.forEach((stateKey, state) ->
         assertThat(driver.getStore().getRecoveredState(stateKey)).isEqualTo(state));
     uncheckpointedOperations.forEach(operation -> operation.accept(driver.getStore()));
     for (int keyspace : models.keySet()) {
-      for (int tableId = 0; tableId < TABLE_COUNT; tableId++) {
+      for (int tableId = 0; tableId < tableCount; tableId++) {
         checkCurrentRows(keyspace, new RowQuery(tableId, RowRange.ALL, 100, true));
       }
     }

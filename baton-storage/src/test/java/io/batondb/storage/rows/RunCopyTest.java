@@ -13,6 +13,7 @@ import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +85,20 @@ final class RunCopyTest extends RunCopyTestBase {
       cutReceiverPower();
     }
     assertReceiverMatches(model);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void copiesAndIncrementsOfPackedRunsMatchTheModel(long seed) throws IOException {
+    tableCount = 2 * RunFlush.MIN_PACKED_TABLE_COUNT;
+    sender.close();
+    // With the short erasure delay of the other tests, few packed runs would last until a copy.
+    sender =
+        new StoreDriver(
+            senderDirectory,
+            seed % 2 == 0 ? SETTINGS : SETTINGS.withErasureDelay(Duration.ofDays(1)),
+            _ -> senderDisk);
+    copiesAndIncrementsMatchTheModel(seed);
   }
 
   @Test

@@ -29,12 +29,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two stores on disks with faults, and the steps of a copy between them. */
 abstract class RunCopyTestBase {
-  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 8);
+  private static final int SEED_COUNT = 8;
   static final int PARTITION = 7;
   static final int SENDER_ID = 3;
   static final int LIVE = 0;
   static final int STAGED = 1;
-  private static final int TABLE_COUNT = 3;
+  private static final int FEW_TABLE_COUNT = 3;
   static final long GRACE = 20;
   static final RowStoreSettings SETTINGS =
       new RowStoreSettings(48 << 10, 1 << 20, 2, 3, 0, Duration.ofDays(1), Duration.ofMillis(200));
@@ -47,6 +47,7 @@ abstract class RunCopyTestBase {
   SplittableRandom random = new SplittableRandom(1);
   StoreDriver sender;
   StoreDriver receiver;
+  int tableCount = FEW_TABLE_COUNT;
   long nextPosition = 1;
   long clock = GRACE;
 
@@ -54,7 +55,7 @@ abstract class RunCopyTestBase {
   private long horizon;
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, SEED_COUNT);
+    return ModelSeeds.generateSeeds(SEED_COUNT);
   }
 
   @BeforeEach
@@ -93,17 +94,28 @@ abstract class RunCopyTestBase {
           null,
           clock - random.nextLong(GRACE));
     }
-    var batch = new RowBatch(1 + random.nextInt(TABLE_COUNT), nextPosition, clock, rows.build());
+    var batch = new RowBatch(1 + random.nextInt(tableCount), nextPosition, clock, rows.build());
     nextPosition += batch.rows().rowCount();
     return batch;
   }
 
+  /** Deletes are rare, because a table with one is not packed in a flush with a range delete. */
+  private RowBatch createSingleRowBatch(int tableId) {
+    byte[] key = StoreDriver.createKey(random.nextInt(60), random.nextInt(8));
+    byte[] value = random.nextInt(40) == 0 ? null : new byte[random.nextInt(50)];
+    return new RowBatch(
+        tableId, nextPosition++, clock - random.nextLong(GRACE), RowBlock.forMutation(key, value));
+  }
+
   void writeRows(int batchCount, StoreDriver... drivers) {
     for (int count = 0; count < batchCount; count++) {
-      RowBatch batch = createBatch();
-      model.writeBatch(batch);
+      List<RowBatch> batches = new ArrayList<>(List.of(createBatch()));
+      for (int tableId = 1; tableCount > FEW_TABLE_COUNT && tableId <= tableCount; tableId++) {
+        batches.add(createSingleRowBatch(tableId));
+      }
+      batches.forEach(model::writeBatch);
       for (StoreDriver driver : drivers) {
-        driver.getStore().write(LIVE, List.of(batch));
+        driver.getStore().write(LIVE, batches);
         if (random.nextInt(5) == 0) {
           driver.checkpointStates(Map.of());
         }
@@ -126,7 +138,7 @@ abstract class RunCopyTestBase {
   void collectTombstones(StoreDriver driver) {
     driver.checkpointStates(Map.of());
     horizon = clock - GRACE;
-    for (int tableId = 1; tableId <= TABLE_COUNT; tableId++) {
+    for (int tableId = 1; tableId <= tableCount; tableId++) {
       driver.getStore().setRetention(LIVE, tableId, new Retention(null, 0, horizon));
     }
   }
@@ -217,7 +229,7 @@ abstract class RunCopyTestBase {
   }
 
   void assertReceiverMatches(RowModel expected) {
-    for (int tableId = 1; tableId <= TABLE_COUNT; tableId++) {
+    for (int tableId = 1; tableId <= tableCount; tableId++) {
       var retention = new Retention(null, 0, horizon);
       var lookup = new RowRange(StoreDriver.createPrefix(random.nextInt(60)), null, null, false);
       for (RowQuery query :

@@ -77,6 +77,18 @@ final class StoreDriver implements AutoCloseable {
     throw new AssertionError("a read has found damaged rows");
   }
 
+  /** Returns whether the manifest in {@code directory}, which no store has open, has one. */
+  static boolean hasPackedRun(Path directory) throws IOException {
+    var files = new RunFiles(new LocalRunDirectory(directory));
+    try {
+      return Manifest.readFile(files, directory).segmentRuns().stream()
+          .flatMap(segment -> segment.runs.stream())
+          .anyMatch(Run::isPacked);
+    } finally {
+      files.close();
+    }
+  }
+
   LocalRowStore getStore() {
     return store;
   }
