@@ -11,7 +11,9 @@ import io.batondb.raft.LogWrite;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,7 @@ public final class DiskImage {
   private final Map<Integer, PartitionRows> rows = new TreeMap<>();
   private final Map<Integer, byte[]> states = new TreeMap<>();
   private final Map<Integer, ImportedRuns> importsByPartition = new TreeMap<>();
+  private final Set<Integer> damageMarkers = new TreeSet<>();
 
   private long logSequence;
   private @Nullable DiskIdentity identity;
@@ -42,6 +45,7 @@ public final class DiskImage {
     logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copy()));
     rows.forEach((partition, partitionRows) -> copy.rows.put(partition, partitionRows.copy()));
     copy.states.putAll(states);
+    copy.damageMarkers.addAll(damageMarkers);
     return copy;
   }
 
@@ -59,6 +63,11 @@ public final class DiskImage {
 
   PartitionRows getRows(int partition) {
     return rows.computeIfAbsent(partition, _ -> new PartitionRows());
+  }
+
+  /** Returns the keyspaces in which damage has been detected. A marker outlasts a restart. */
+  Set<Integer> getDamageMarkers() {
+    return damageMarkers;
   }
 
   Map<Integer, byte[]> getStates() {

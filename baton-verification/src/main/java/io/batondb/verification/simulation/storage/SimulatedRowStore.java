@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class SimulatedRowStore implements RowStore {
   private final Observer observer;
   private final DiskImage memory;
   private final Queue<UncheckpointedChange> uncheckpointedRows = new ArrayDeque<>();
-  private final Set<Integer> detectedKeyspaces = new TreeSet<>();
+  private final Set<Integer> detectedKeyspaces;
   private Map<Integer, RunImport> interruptedImports = new TreeMap<>();
   private boolean checkpointing;
   private long bufferedRowCount;
@@ -58,6 +57,7 @@ public final class SimulatedRowStore implements RowStore {
     imports.values().removeIf(files -> files.bytesByRun.isEmpty());
     imports.forEach((partition, files) -> interruptedImports.put(partition, createImport(files)));
     memory = disk.getImage().createBlockImage();
+    detectedKeyspaces = disk.getImage().getDamageMarkers();
   }
 
   @Override
