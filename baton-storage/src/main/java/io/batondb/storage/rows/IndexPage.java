@@ -19,7 +19,6 @@ final class IndexPage {
   /** A longer separator would not fit into a page. No key within the limits needs one. */
   static final int MAX_SEPARATOR_BYTES = 3072;
 
-  private static final int FILTER_BITS_PER_HASH = 10;
   private static final int FILTER_LINE_BITS = FILTER_LINE_BYTES * Byte.SIZE;
   private static final int FILTER_PROBE_COUNT = 6;
   private static final int BITS_PER_PROBE = 9;
@@ -38,10 +37,6 @@ final class IndexPage {
   private long blockOffset;
   private int blockBytes;
 
-  static int countFilterLines(int hashCount) {
-    return Math.ceilDiv(hashCount * FILTER_BITS_PER_HASH, FILTER_LINE_BITS);
-  }
-
   /** {@code salt} differs between runs, so that their false positives are independent. */
   private static long mixHash(long hash, long salt) {
     return RowKeys.mixBits(hash + salt);
@@ -52,18 +47,20 @@ final class IndexPage {
         * FILTER_LINE_BYTES;
   }
 
-  /** Probes the filter of the page that starts at {@code pageOffset} of {@code memory}. */
+  /**
+   * Probes the filter of the page that starts at {@code pageOffset} of {@code memory}. No branch
+   * depends on a single bit, so the processor can overlap the cache misses of several runs.
+   */
   static boolean mayContain(
       MemorySegment memory, long pageOffset, int lineCount, long hash, long salt) {
     long bits = mixHash(hash, salt);
     long lineOffset = pageOffset + getLineOffset(bits, lineCount);
+    int allSet = 1;
     for (int probe = 0; probe < FILTER_PROBE_COUNT; probe++, bits >>>= BITS_PER_PROBE) {
       int bit = (int) bits & (FILTER_LINE_BITS - 1);
-      if ((memory.get(ValueLayout.JAVA_BYTE, lineOffset + (bit >>> 3)) & (1 << (bit & 7))) == 0) {
-        return false;
-      }
+      allSet &= memory.get(ValueLayout.JAVA_BYTE, lineOffset + (bit >>> 3)) >> (bit & 7);
     }
-    return true;
+    return allSet != 0;
   }
 
   /** Returns the array that the caller fills before {@link #wrapEntries}. */
@@ -174,12 +171,14 @@ final class IndexPage {
   static final class Builder {
     private final ByteBuffer entries = ByteBuffer.allocate(MAX_BYTES);
     private long[] hashes = new long[64];
+    private int filterBitsPerHash;
     private int hashCount;
     private long startOffset;
     private long endOffset;
 
     /** Starts the first page of a run. */
-    void reset() {
+    void reset(int runFilterBitsPerHash) {
+      filterBitsPerHash = runFilterBitsPerHash;
       entries.clear();
       hashCount = 0;
       startOffset = 0;
@@ -188,6 +187,10 @@ final class IndexPage {
 
     boolean isEmpty() {
       return entries.position() == 0;
+    }
+
+    private int countFilterLines(int pageHashCount) {
+      return Math.ceilDiv(pageHashCount * filterBitsPerHash, FILTER_LINE_BITS);
     }
 
     int getFilterLineCount() {

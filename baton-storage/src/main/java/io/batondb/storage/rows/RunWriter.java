@@ -48,6 +48,12 @@ final class RunWriter {
   /** With large values, this keeps the pages' shares of a run similar, which sampling relies on. */
   private static final int MAX_PAGE_COVERED_BYTES = 1 << 20;
 
+  /** Runs with zstd are few and have most rows. Their filters pass 1% of absent hashes. */
+  private static final int FINAL_FILTER_BITS_PER_HASH = 10;
+
+  /** The others are many and await a merge. Each false positive costs a read; these have 0.1%. */
+  private static final int FILTER_BITS_PER_HASH = 16;
+
   private final RunFileWriter file;
   private final CRC32C checksum = new CRC32C();
   private final List<PendingPage> pendingPages = new ArrayList<>();
@@ -98,7 +104,7 @@ final class RunWriter {
   void startRun(Compression compression, long runId) {
     run = new State(runId, compression, file.getLength());
     checksum.reset();
-    page.reset();
+    page.reset(compression == Compression.ZSTD ? FINAL_FILTER_BITS_PER_HASH : FILTER_BITS_PER_HASH);
     pendingPages.clear();
     block.clear();
   }
