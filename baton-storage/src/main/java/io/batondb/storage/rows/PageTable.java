@@ -104,10 +104,22 @@ final class PageTable {
     return separator == null || Arrays.compareUnsigned(separator, key) <= 0;
   }
 
-  /** Returns the page that would hold the ordered {@code key}. */
+  /**
+   * Returns the page that would hold the ordered {@code key}. Hashes are uniform, so the search
+   * starts at the key's share of the pages, and mostly reads one cache line of a large table.
+   */
   int findPage(byte[] key) {
-    int low = 0;
-    int high = getPageCount() - 1;
+    int lastPage = getPageCount() - 1;
+    int low = (int) Math.unsignedMultiplyHigh(RowFormat.getLong(key, 0), lastPage + 1);
+    int high = low;
+    for (int step = 1; low > 0 && !startsAtOrBefore(low, key); step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    for (int step = 1; startsAtOrBefore(high + 1, key); step *= 2) {
+      low = high + 1;
+      high = Math.min(lastPage, high + step);
+    }
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
       if (startsAtOrBefore(middle, key)) {

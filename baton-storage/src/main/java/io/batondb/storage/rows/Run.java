@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.rows.IndexCache.ProbeResult;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
@@ -149,30 +150,38 @@ final class Run {
    * Returns false only if the run has no key in {@code interval}, which is of one partition key.
    */
   boolean mayContain(KeyInterval interval, IndexCache cache) throws IOException {
+    ProbeResult result = probeCachedFilter(interval, cache);
+    if (result != ProbeResult.EVICTED) {
+      return result == ProbeResult.POSSIBLE;
+    }
     PageTable table = getPageTable();
     int page = table.findPage(interval.lower());
-    if (table.startsAtOrBefore(page + 1, interval.getUpper())) {
-      return true;
-    }
-    int lineCount = table.getFilterLineCount(page);
-    long hash = interval.getHash();
-    return switch (cache.probeFilter(table.getHandle(page), lineCount, hash, descriptor.id())) {
-      case ABSENT -> false;
-      case POSSIBLE -> true;
-      case EVICTED ->
-          IndexPage.mayContain(
-              MemorySegment.ofArray(cachePage(page, cache)), 0, lineCount, hash, descriptor.id());
-    };
+    return IndexPage.mayContain(
+        MemorySegment.ofArray(cachePage(page, cache)),
+        0,
+        table.getFilterLineCount(page),
+        interval.getHash(),
+        descriptor.id());
   }
 
-  /** Starts the read of the page that {@link #mayContain} needs, unless {@code cache} has it. */
-  void prefetchPage(KeyInterval interval, IndexCache cache) throws IOException {
+  /** Like {@link #mayContain}, but it does not read a page that {@code cache} lacks. */
+  ProbeResult probeCachedFilter(KeyInterval interval, IndexCache cache) throws IOException {
     PageTable table = getPageTable();
     int page = table.findPage(interval.lower());
-    if (!cache.contains(table.getHandle(page))) {
-      prefetchBytes(
-          table.getFrameOffset(page), table.getPageBytes(page) + FrameCodec.TRAILER_BYTES);
-    }
+    return table.startsAtOrBefore(page + 1, interval.getUpper())
+        ? ProbeResult.POSSIBLE
+        : cache.probeFilter(
+            table.getHandle(page),
+            table.getFilterLineCount(page),
+            interval.getHash(),
+            descriptor.id());
+  }
+
+  /** Starts the read of the page that {@link #mayContain} needs. */
+  void prefetchPage(KeyInterval interval) throws IOException {
+    PageTable table = getPageTable();
+    int page = table.findPage(interval.lower());
+    prefetchBytes(table.getFrameOffset(page), table.getPageBytes(page) + FrameCodec.TRAILER_BYTES);
   }
 
   void cachePageIfAbsent(int page, IndexCache cache) throws IOException {
@@ -182,8 +191,8 @@ final class Run {
   }
 
   /**
-   * Points {@code target} at {@code page}. Without a {@code cache}, it reads the file, which may be
-   * {@code uncached}.
+   * Points {@code target} at {@code page}. A page that {@code cache} lacks is read from the file,
+   * and is added to no cache if that read is {@code uncached}.
    */
   void loadPage(int page, IndexPage target, @Nullable IndexCache cache, boolean uncached)
       throws IOException {
@@ -196,7 +205,8 @@ final class Run {
             target.getData(),
             lineCount * IndexPage.FILTER_LINE_BYTES,
             pageBytes)) {
-      byte[] content = cache == null ? readPage(table, page, uncached) : cachePage(page, cache);
+      byte[] content =
+          cache == null || uncached ? readPage(table, page, uncached) : cachePage(page, cache);
       System.arraycopy(content, 0, target.getData(), 0, pageBytes);
     }
     target.wrapEntries(lineCount, pageBytes);

@@ -63,13 +63,15 @@ final class RunBlock {
     frameOffset = offset;
   }
 
-  /** The size of the reads doubles while they are sequential. */
+  /**
+   * The size of the reads doubles while they are sequential. A merge without the page cache starts
+   * with the largest size, because each of its reads waits for the disk.
+   */
   private void readAhead(long offset, int frameBytes) throws IOException {
     boolean sequential = offset >= readOffset && offset <= readOffset + readBytes;
-    int aheadBytes =
-        sequential
-            ? (int) Math.min(Math.min(2 * readBytes, MAX_READ_BYTES), run.getSizeBytes() - offset)
-            : 0;
+    int maxBytes =
+        uncached && offset == 0 ? MAX_READ_BYTES : Math.min(2 * readBytes, MAX_READ_BYTES);
+    int aheadBytes = sequential ? (int) Math.min(maxBytes, run.getSizeBytes() - offset) : 0;
     int length = Math.max(frameBytes, aheadBytes);
     if (buffers.frames.length < length) {
       buffers.frames = new byte[length];

@@ -1,6 +1,7 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
+import io.batondb.storage.rows.IndexCache.ProbeResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,10 +57,17 @@ record RunView(
     return new RunView(runs, packedTableId, cache, hasRangeDeletes, true);
   }
 
-  /** Many segments read the same pages of a packed run, so only those use the caches. */
+  /**
+   * Many segments read the same pages of a packed run, so only those are added to the caches. A
+   * scan without the page cache saves a disk read for each index page that is cached already.
+   */
   RunCursor openScan(Run run, KeyInterval interval) {
     return new RunCursor(
-        run, packedTableId, interval, run.isPacked() ? cache : null, uncached && !run.isPacked());
+        run,
+        packedTableId,
+        interval,
+        run.isPacked() || uncached ? cache : null,
+        uncached && !run.isPacked());
   }
 
   /** Deletes the files that nothing else refers to, so it blocks. */
@@ -94,28 +102,46 @@ record RunView(
     }
 
     private RunMerger createMerger() throws IOException {
-      IndexCache cache = interval.singlePartitionKey() ? view.cache() : null;
-      boolean prefetches = cache != null && options.diskBound();
-      if (cache != null && prefetches) {
+      if (interval.singlePartitionKey()) {
+        openLookupCursors(view.cache());
+      } else {
         for (Run run : view.runs()) {
           if (isLive(run)) {
-            run.prefetchPage(getInterval(run), cache);
+            cursors.add(view.openScan(run, interval));
           }
         }
       }
+      return new RunMerger(cursors, interval.reverse(), false);
+    }
+
+    private void openLookupCursors(IndexCache cache) throws IOException {
+      List<Run> runsWithEvictedPage = new ArrayList<>();
       for (Run run : view.runs()) {
-        if (cache == null && isLive(run)) {
-          cursors.add(view.openScan(run, interval));
-        } else if (cache != null && isLive(run) && run.mayContain(getInterval(run), cache)) {
-          cursors.add(new RunCursor(run, view.packedTableId(), interval, cache, false));
-          run.lookupCount++;
+        switch (isLive(run) ? run.probeCachedFilter(getInterval(run), cache) : ProbeResult.ABSENT) {
+          case ABSENT -> {}
+          case POSSIBLE -> openLookupCursor(run, cache);
+          case EVICTED -> runsWithEvictedPage.add(run);
+        }
+      }
+      if (options.diskBound()) {
+        for (Run run : runsWithEvictedPage) {
+          run.prefetchPage(getInterval(run));
+        }
+      }
+      for (Run run : runsWithEvictedPage) {
+        if (run.mayContain(getInterval(run), cache)) {
+          openLookupCursor(run, cache);
         }
       }
       // The merger reads the first cursor's block at once.
-      for (int index = 1; prefetches && index < cursors.size(); index++) {
+      for (int index = 1; options.diskBound() && index < cursors.size(); index++) {
         cursors.get(index).prefetchFirstBlock();
       }
-      return new RunMerger(cursors, interval.reverse(), false);
+    }
+
+    private void openLookupCursor(Run run, IndexCache cache) {
+      cursors.add(new RunCursor(run, view.packedTableId(), interval, cache, false));
+      run.lookupCount++;
     }
 
     /** Returns the interval in terms of the keys of {@code run}. */

@@ -214,7 +214,8 @@ final class RetentionModelTest {
   private void writeOtherTables(int keyspace) {
     var rows = new RowBlock.Builder();
     rows.add(
-        TestRows.createTimestampKey(random.nextInt(20), nowMicros / (ttlMicros / 2) * (ttlMicros / 2)),
+        TestRows.createTimestampKey(
+            random.nextInt(20), nowMicros / (ttlMicros / 2) * (ttlMicros / 2)),
         TestRows.createValue(nowMicros, 9),
         nowMicros);
     RowBlock row = rows.build();
