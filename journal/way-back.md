@@ -57,7 +57,7 @@ In most switchovers, nearly all client machines had their longest wait at one **
 | design | result |
 | --- | --- |
 | **A leader sends each answer to one of its oldest held writes at once.** | A healthy leader commits its partitions in dozens of iterations, so a gateway got more packets than the congestion window of 18 allows. In six of eight switchovers to the far cluster, 15 to 69% of the sampled answers took over 70 ms instead of 35. |
-| **A client sends the writes that are open at the fence through its spare gateway too.** | Alternating within run 2: 425 ms against 456 for the average machine, but it was better in only three of the eight pairs, and most of the difference came from two switchovers with a starved leader. In run 1, removing every delay at a gateway or behind it would have cut the six worst waits by 0, 5, 12, 26, 101 and 231 ms. After 94% of the clients' own moves in a pause, the first gateway still answered first. The code is in the commit "Alternate the pause's intervals, and hedge through the spare gateway". |
+| **A client sends the writes that are open at the fence through its spare gateway too.** | Alternating within run 2: 425 ms against 456 for the average machine, but it was better in only three of the eight pairs, and most of the difference came from two switchovers with a starved leader. In run 1, removing every delay at a gateway or behind it would have cut the six worst waits by 0, 5, 12, 26, 101 and 231 ms. After 94% of the clients' own moves in a pause, the first gateway still answered first. The code is in the commit "Alternate the pause's intervals, and hedge through the spare gateway" (`963f6b0e`), which the next one reverts. |
 | Spend the packets on the clients' interval, 14 ms instead of 19 | It would gain 5 ms, and add a third to the packets of the [client machines](generator-cost.md), whose own delay decides on starved hosts. Not run. |
 
 **The p50 target of 50 ms is missed.** Of 61 ms, the four batches take 26, the leader 17 and the four hops through the tunnels about 15. Reaching it needs about 14,000 more packets a second, by calculation.
