@@ -32,6 +32,11 @@ abstract class HedgedRequest {
     router.getOperations().scheduleHedge(hedgeDueNanos);
   }
 
+  /** Returns when the latest attempt was sent. */
+  final long getSentAtNanos() {
+    return sentAtNanos;
+  }
+
   final long getHedgeDueNanos() {
     return hedgeDueNanos;
   }

@@ -12,6 +12,7 @@ import io.batondb.protocol.message.TimedRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * window: a later write is stored only after all those before it.
  */
 public final class ProducerPipeline {
+  /** Above the pause of a switchover. */
+  private static final long SLOW_RESPONSE_NANOS = Duration.ofMillis(500).toNanos();
+
   private final Router router;
   private final int partition;
   private final long maxBytes;
@@ -70,6 +74,7 @@ public final class ProducerPipeline {
   /** How many writes may be in flight. OVERLOADED sets it to 1, and each acknowledgement adds 1. */
   private int sendLimit = Limits.PRODUCER_WINDOW;
 
+  private boolean lastResponseSlow;
   private @Nullable Route route;
   private @Nullable Route cachedRoute;
   private long cachedRouteVersion = -1;
@@ -344,6 +349,10 @@ public final class ProducerPipeline {
           backoff.scheduleRetry(this::advanceWindow);
           return;
         }
+        if (index > 0 && next.connection().writeCredits.isScarce() && isSlow(nowNanos)) {
+          // The response to the head continues the window.
+          return;
+        }
         if ((producer.kind().isBulk()
                 && !router.getBulkRamp().tryAcquire(operation, pending.write.rows().length()))
             || !next.connection().writeCredits.tryAcquire(operation)) {
@@ -356,6 +365,14 @@ public final class ProducerPipeline {
         sendAttempt(next, index);
       }
     }
+  }
+
+  /**
+   * A client's partitions share the credits of its gateway. The writes to an overloaded leader would
+   * soon hold them all, so a slow partition keeps to one. See journal/overloaded-leaders.md.
+   */
+  private boolean isSlow(long nowNanos) {
+    return lastResponseSlow || nowNanos - window.get(0).getSentAtNanos() > SLOW_RESPONSE_NANOS;
   }
 
   private boolean isAwaitingResponse() {
@@ -435,6 +452,8 @@ public final class ProducerPipeline {
       pending.responseEpoch = epoch;
       if (attempt != null && attempt.isCurrent()) {
         pending.recordLatency(router);
+        lastResponseSlow =
+            router.getScheduler().getNanoTime() - pending.getSentAtNanos() > SLOW_RESPONSE_NANOS;
       } else {
         pending.refundCredits(router);
       }

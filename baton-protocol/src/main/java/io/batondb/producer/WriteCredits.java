@@ -21,6 +21,11 @@ final class WriteCredits {
     limit = nextLimit;
   }
 
+  /** Returns whether over half of the credits are in use. */
+  boolean isScarce() {
+    return usedCount > limit / 2;
+  }
+
   /**
    * If no credit is free, returns false and calls {@link Operation#onCredit} in the order of the
    * refusals.
