@@ -353,7 +353,9 @@ public final class ProducerPipeline {
           // The response to the head continues the window.
           return;
         }
-        if ((producer.kind().isBulk()
+        BacklogRamp ramp = next.connection().findBacklogRamp();
+        if ((ramp != null && !ramp.admitWrite(operation, pending.deadlineNanos))
+            || (producer.kind().isBulk()
                 && !router.getBulkRamp().tryAcquire(operation, pending.write.rows().length()))
             || !next.connection().writeCredits.tryAcquire(operation)) {
           return;
@@ -553,11 +555,16 @@ public final class ProducerPipeline {
     final boolean isHead;
 
     private final long id = attemptCount;
+    private final @Nullable BacklogRamp ramp;
 
     WriteAttempt(Route route, int index) {
       super(router, route, createRequest(route, index));
       pending = window.get(index);
       isHead = index == 0;
+      ramp = route.connection().findBacklogRamp();
+      if (ramp != null) {
+        ramp.recordAttempt();
+      }
     }
 
     boolean isCurrent() {
@@ -568,6 +575,9 @@ public final class ProducerPipeline {
     void onResponse(Message response) {
       receiveResponse(pending, this, route.writeEpoch(), response);
       route.connection().writeCredits.release();
+      if (ramp != null) {
+        ramp.recordResponse(response instanceof WriteResponse);
+      }
     }
   }
 
