@@ -13,26 +13,19 @@ import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One producer's ordered window of writes to one partition. It sends them to the Active's leader
- * without waiting for each other, and resends them in order across leaders and epochs.
+ * Sends one producer's {@link WriteWindow} to the Active's leader of one partition. It sends the
+ * writes without waiting for each other, and resends them in order across leaders and epochs.
  *
  * <p>Acknowledgements are delivered in the order of submission. A failure has the code
  * OUTCOME_UNKNOWN unless every attempt was refused. The exception is a load's or link's error that
  * is not retryable, which keeps its code. A write has left the window when its callback runs, so
  * the callback may submit the next.
- *
- * <p>A server treats every sequence up to the cursor as a duplicate, so the cursor must never pass
- * a write that still waits for its answer. Therefore {@code previous} never skips a write of the
- * window: a later write is stored only after all those before it.
  */
 public final class ProducerPipeline {
   /** Above the pause of a switchover. */
@@ -40,31 +33,17 @@ public final class ProducerPipeline {
 
   private final Router router;
   private final int partition;
-  private final long maxBytes;
 
   /** Null if the pipeline assigns the sequences itself. */
   private final @Nullable LongConsumer onGap;
 
   private final Backoff backoff;
-  private final Operation operation = new WindowOperation();
-  private final List<InFlightWrite> window = new ArrayList<>();
-  private ProducerId producer;
-  private long windowBytes;
-  private long lastSequence;
-  private long knownCursor;
-  private long obsoleteSequence;
+  private final WindowOperation operation = new WindowOperation();
+  private final WriteWindow window;
+  private final boolean bulk;
   private long attemptCount;
   private long lastExpiryNanos = Long.MIN_VALUE;
   private boolean expiryScheduled;
-
-  /** The wall time at which the window of a client last ceased to be empty. */
-  private long lastUsedMillis;
-
-  /** The same instant on the monotonic clock. */
-  private long lastUsedNanos;
-
-  /** The difference between the ids that the partition issues and the wall time. */
-  private long idOffsetMillis;
 
   /**
    * Whether a role change can make a write fail. Otherwise no role needs to be checked per write.
@@ -80,7 +59,6 @@ public final class ProducerPipeline {
   private long cachedRouteVersion = -1;
   private @Nullable Failure lastFailure;
   private @Nullable WriteTracer tracer;
-  private @Nullable InFlightWrite completingWrite;
 
   private ProducerPipeline(
       Router router,
@@ -90,10 +68,11 @@ public final class ProducerPipeline {
       @Nullable LongConsumer onGap) {
     this.router = router;
     this.partition = partition;
-    this.producer = producer;
-    this.maxBytes = maxBytes;
     this.onGap = onGap;
-    lastUsedMillis = router.getScheduler().getWallMillis();
+    window =
+        new WriteWindow(
+            router, producer, /* assignsSequences= */ onGap == null, maxBytes, operation);
+    bulk = producer.kind().isBulk();
     backoff = Backoff.forRequests(router.getScheduler());
   }
 
@@ -122,17 +101,12 @@ public final class ProducerPipeline {
 
   /** Returns whether a write of any size may be submitted. */
   public boolean hasCapacity() {
-    if (window.isEmpty()) {
-      return true;
-    }
-    // A client's abandoned write may be stored, and then takes up a receipt on the server.
-    long usedCount = onGap == null ? lastSequence - window.get(0).sequence + 1 : window.size();
-    return usedCount < Limits.PRODUCER_WINDOW && windowBytes < maxBytes;
+    return window.hasCapacity();
   }
 
   /** Lets the partition forget a named producer's receipts up to {@code sequence}. */
   void setObsoleteSequence(long sequence) {
-    obsoleteSequence = sequence;
+    window.setObsoleteSequence(sequence);
   }
 
   /** Lets {@code writeTracer} time the writes. It must precede the first one. */
@@ -146,7 +120,7 @@ public final class ProducerPipeline {
 
   /** Returns the write whose callback is running. */
   InFlightWrite getCompletingWrite() {
-    return Objects.requireNonNull(completingWrite);
+    return window.getCompletingWrite();
   }
 
   public boolean isEmpty() {
@@ -159,13 +133,9 @@ public final class ProducerPipeline {
       long deadlineNanos,
       Consumer<? super WriteResponse> onResponse,
       Consumer<? super BatonException> onFailure) {
-    if (onGap != null) {
-      throw new IllegalStateException("producer=%s must supply its sequences".formatted(producer));
-    }
-    if (window.isEmpty()) {
-      replaceIdleProducer();
-    }
-    addWrite(new InFlightWrite(0, lastSequence + 1, write, deadlineNanos, onResponse, onFailure));
+    addWrite(
+        new InFlightWrite(
+            0, window.prepareNextSequence(), write, deadlineNanos, onResponse, onFailure));
   }
 
   /**
@@ -182,34 +152,18 @@ public final class ProducerPipeline {
       long deadlineNanos,
       Consumer<? super WriteResponse> onResponse,
       Consumer<? super BatonException> onFailure) {
-    if (onGap == null
-        || sequence <= previous
-        || (!window.isEmpty() && previous < window.get(window.size() - 1).sequence)) {
-      throw new IllegalStateException(
-          "previous=%d, sequence=%d do not follow lastSequence=%d of producer=%s"
-              .formatted(previous, sequence, lastSequence, producer));
-    }
+    window.requireContinuation(previous, sequence);
     addWrite(new InFlightWrite(previous, sequence, write, deadlineNanos, onResponse, onFailure));
   }
 
   /** Drops every write without a callback. Those already sent may still be applied. */
   public void clear() {
-    while (!window.isEmpty()) {
-      removeWrite(window.size() - 1);
-    }
+    window.clear();
   }
 
   private void addWrite(InFlightWrite pending) {
-    if (!hasCapacity()) {
-      throw new IllegalStateException(
-          "the window of partition=%d is full: writeCount=%d, byteCount=%d"
-              .formatted(partition, window.size(), windowBytes));
-    }
+    window.addWrite(partition, pending);
     mayBeRefused |= router.isPinned() || pending.write.requiredEpoch() != PartitionWrite.ANY_EPOCH;
-    lastSequence = pending.sequence;
-    window.add(pending);
-    windowBytes += pending.write.rows().length();
-    router.getOperations().add(operation, pending.deadlineNanos);
     if (findRefusal(pending) != null) {
       router.getScheduler().execute(this::advanceWindow);
     } else if (pending.deadlineNanos <= lastExpiryNanos) {
@@ -236,27 +190,15 @@ public final class ProducerPipeline {
     }
   }
 
-  private InFlightWrite removeWrite(int index) {
-    InFlightWrite pending = window.remove(index);
-    windowBytes -= pending.write.rows().length();
-    if (window.isEmpty()) {
-      // The next write must not inherit the delay that these writes' failures have built up.
-      backoff.cancel();
-      backoff.reset();
-      router.getOperations().remove(operation);
-    }
-    return pending;
-  }
-
   private @Nullable BatonException findRefusal(InFlightWrite pending) {
     return mayBeRefused ? router.findWriteRefusal(pending.write.requiredEpoch()) : null;
   }
 
   private void advanceWindow() {
-    deliverAcknowledgements();
+    window.deliverAcknowledgements();
     if (mayBeRefused) {
       // A pinned cluster that has just been fenced still answers the writes that it was sent.
-      failWrites(pending ->
+      window.failWrites(pending ->
           pending.inFlightCount > 0 && router.findWriteRoute(partition) == null
               ? null
               : findRefusal(pending));
@@ -264,72 +206,16 @@ public final class ProducerPipeline {
     sendWrites();
   }
 
-  private void deliverAcknowledgements() {
-    while (!window.isEmpty() && window.get(0).response != null) {
-      if (isAcknowledgedBeforeLoss(window.get(0))) {
-        window.stream().filter(this::isAcknowledgedBeforeLoss).forEach(this::discardResponse);
-        return;
-      }
-      InFlightWrite head = removeWrite(0);
-      knownCursor = head.sequence;
-      runCallback(head, head.onResponse, Objects.requireNonNull(head.response));
-    }
-  }
-
-  private boolean isAcknowledgedBeforeLoss(InFlightWrite pending) {
-    return pending.response != null
-        && pending.responseEpoch
-            < Objects.requireNonNull(router.getView()).roles().getLastLossEpoch();
-  }
-
-  /**
-   * Lets the current Active answer {@code pending} again. If it has lost the write, that write
-   * would otherwise precede those that are resent before it, and follow the report of its own loss.
-   */
-  private void discardResponse(InFlightWrite pending) {
-    pending.response = null;
-    pending.indeterminate = true;
-    pending.currentAttemptId = 0;
-    router.getOperations().add(operation, pending.deadlineNanos);
-  }
-
-  private <T> void runCallback(InFlightWrite pending, Consumer<? super T> callback, T result) {
-    InFlightWrite outerWrite = completingWrite;
-    completingWrite = pending;
-    callback.accept(result);
-    completingWrite = outerWrite;
-  }
-
-  /** Fails each unacknowledged write for which {@code findCause} returns an exception. */
-  private void failWrites(Function<InFlightWrite, @Nullable BatonException> findCause) {
-    if (window.isEmpty()) {
-      return;
-    }
-    // Callbacks change the window.
-    for (InFlightWrite pending : List.copyOf(window)) {
-      BatonException cause = pending.response == null ? findCause.apply(pending) : null;
-      if (cause != null && window.contains(pending)) {
-        failWrite(pending, pending.qualifyFailure(cause));
-      }
-    }
-  }
-
-  private void failWrite(InFlightWrite pending, BatonException exception) {
-    removeWrite(window.indexOf(pending));
-    runCallback(pending, pending.onFailure, exception);
-    deliverAcknowledgements();
-  }
-
   private void sendWrites() {
     Route next = window.isEmpty() || backoff.isWaiting() ? null : findRoute();
     if (next == null) {
       return;
     }
-    if (route != null && route.keepsAttempts(next) && isAwaitingResponse()) {
+    if (route != null && route.keepsAttempts(next) && window.isAwaitingResponse()) {
       next = route;
     }
     if (route != null && !next.hasSameTarget(route)) {
-      supersedeAttempts(0);
+      window.supersedeAttemptsFrom(window.get(0));
       sendLimit = Limits.PRODUCER_WINDOW;
     }
     route = next;
@@ -355,8 +241,7 @@ public final class ProducerPipeline {
         }
         BacklogRamp ramp = next.connection().findBacklogRamp();
         if ((ramp != null && !ramp.admitWrite(operation, pending.deadlineNanos))
-            || (producer.kind().isBulk()
-                && !router.getBulkRamp().tryAcquire(operation, pending.write.rows().length()))
+            || (bulk && !router.getBulkRamp().tryAcquire(operation, pending.write.rows().length()))
             || !next.connection().writeCredits.tryAcquire(operation)) {
           return;
         }
@@ -370,16 +255,11 @@ public final class ProducerPipeline {
   }
 
   /**
-   * A client's partitions share the credits of its gateway. The writes to an overloaded leader would
-   * soon hold them all, so a slow partition keeps to one. See journal/overloaded-leaders.md.
+   * A client's partitions share the credits of its gateway. The writes to an overloaded leader
+   * would soon hold them all, so a slow partition keeps to one. See journal/overloaded-leaders.md.
    */
   private boolean isSlow(long nowNanos) {
     return lastResponseSlow || nowNanos - window.get(0).getSentAtNanos() > SLOW_RESPONSE_NANOS;
-  }
-
-  private boolean isAwaitingResponse() {
-    return window.stream()
-        .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
   }
 
   /** The periodic scan would fail a backlog of expired writes more slowly than new ones arrive. */
@@ -403,10 +283,6 @@ public final class ProducerPipeline {
     return cachedRoute;
   }
 
-  private void supersedeAttempts(int fromIndex) {
-    window.subList(fromIndex, window.size()).forEach(pending -> pending.currentAttemptId = 0);
-  }
-
   private void sendAttempt(Route attemptRoute, int index) {
     InFlightWrite pending = window.get(index);
     pending.recordAttempt(++attemptCount, attemptRoute);
@@ -415,23 +291,11 @@ public final class ProducerPipeline {
 
   private WriteRequest createRequest(Route attemptRoute, int index) {
     InFlightWrite pending = window.get(index);
-    long previous =
-        onGap != null
-            ? pending.previous
-            : index == 0 ? knownCursor : window.get(index - 1).sequence;
-    // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
-    // A load leaves one more receipt, which tells its chunk from a skip; see Batch#isSkip.
-    long confirmed =
-        switch (producer.kind()) {
-          case NAMED -> obsoleteSequence;
-          case LOAD -> Math.max(0, window.get(0).sequence - 2);
-          case CLIENT, INBOUND -> window.get(0).sequence - 1;
-        };
     return new WriteRequest(
         partition,
         attemptRoute.writeEpoch(),
         pending.write.catalogVersion(),
-        pending.createBatch(producer, previous, confirmed),
+        window.createBatch(index),
         TimedRequest.computeTimeoutMillis(
             pending.deadlineNanos, router.getScheduler().getNanoTime()),
         router.toAgreedDeadline(pending.deadlineNanos));
@@ -472,13 +336,12 @@ public final class ProducerPipeline {
     if (tracer != null) {
       // The writes behind a refused one are sent again with it.
       WriteStage stage = WriteTracer.classifyFailure(code, attempt.route);
-      for (InFlightWrite delayed : window.subList(window.indexOf(pending), window.size())) {
+      for (InFlightWrite delayed : window.listFrom(pending)) {
         tracer.recordCause(delayed, stage, attempt.route);
       }
     }
     boolean isExpiredId = code == ErrorCode.UNKNOWN_PRODUCER && onGap == null;
-    boolean isFinal =
-        !code.isRetryable() && (producer.kind().isBulk() || !pending.isAwaitingOutcome());
+    boolean isFinal = !code.isRetryable() && (bulk || !pending.isAwaitingOutcome());
     if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead && onGap != null) {
       clear();
       onGap.accept(failure.detail());
@@ -486,44 +349,18 @@ public final class ProducerPipeline {
         ? attempt.isHead && pending.mayBeApplied() && !pending.isAwaitingOutcome()
         : isFinal) {
       BatonException cause = failure.toException();
-      failWrite(pending, producer.kind().isBulk() ? cause : pending.qualifyFailure(cause));
+      window.failWrite(pending, bulk ? cause : pending.qualifyFailure(cause));
     } else {
-      supersedeAttempts(window.indexOf(pending));
+      window.supersedeAttemptsFrom(pending);
       if (code == ErrorCode.OVERLOADED) {
         sendLimit = 1;
       } else if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead) {
-        knownCursor = failure.detail();
+        window.setKnownCursor(failure.detail());
       } else if (isExpiredId && attempt.isHead && !pending.mayBeApplied()) {
-        replaceProducer(failure.detail());
+        window.replaceProducer(failure.detail());
       }
       delayRetry(attempt.route, failure);
     }
-  }
-
-  /**
-   * Under an expired id, one unanswered attempt would leave the outcome of a write unknown. The
-   * wall clock includes a system suspend, but it can also step. Only the old id's cursor keeps an
-   * abandoned write from being applied after a later one, so a step must not replace that id.
-   */
-  private void replaceIdleProducer() {
-    long nowMillis = router.getScheduler().getWallMillis();
-    long nowNanos = router.getScheduler().getNanoTime();
-    boolean hasAbandonedWrite = knownCursor < lastSequence;
-    long idleMillis =
-        hasAbandonedWrite ? (nowNanos - lastUsedNanos) / 1_000_000 : nowMillis - lastUsedMillis;
-    if (idleMillis > producer.kind().getRetentionMillis() / 2) {
-      replaceProducer(nowMillis + idOffsetMillis);
-    }
-    lastUsedMillis = nowMillis;
-    lastUsedNanos = nowNanos;
-  }
-
-  /** The head is certainly not stored under the old id, so neither is any write linked to it. */
-  private void replaceProducer(long partitionMillis) {
-    producer = ProducerId.forClient(partitionMillis, router.getScheduler().getRandom());
-    idOffsetMillis = partitionMillis - router.getScheduler().getWallMillis();
-    knownCursor = 0;
-    window.replaceAll(InFlightWrite::copyWithoutAttempts);
   }
 
   /** Starts the backoff, unless there is a reason to expect that a resend succeeds at once. */
@@ -539,9 +376,7 @@ public final class ProducerPipeline {
             || (next != null && !next.hasSameServer(failedRoute));
     if ((!isCorrected || !backoff.tryImmediateRetry()) && !backoff.isWaiting()) {
       boolean isLastingOverload =
-          failure.code() == ErrorCode.OVERLOADED
-              && !producer.kind().isBulk()
-              && backoff.hasReachedMaxDelay();
+          failure.code() == ErrorCode.OVERLOADED && !bulk && backoff.hasReachedMaxDelay();
       backoff.scheduleRetry(
           isLastingOverload ? failedRoute.connection().reserveOverloadDelayNanos() : 0,
           this::advanceWindow);
@@ -581,7 +416,20 @@ public final class ProducerPipeline {
     }
   }
 
-  private final class WindowOperation extends Operation {
+  private final class WindowOperation extends Operation implements WriteWindow.Listener {
+    @Override
+    public void onUnansweredWrite(long deadlineNanos) {
+      router.getOperations().add(this, deadlineNanos);
+    }
+
+    @Override
+    public void onEmpty() {
+      // The next write must not inherit the delay that these writes' failures have built up.
+      backoff.cancel();
+      backoff.reset();
+      router.getOperations().remove(this);
+    }
+
     @Override
     int getPartition() {
       return partition;
@@ -614,21 +462,15 @@ public final class ProducerPipeline {
     void expire(long nowNanos) {
       lastExpiryNanos = nowNanos;
       Failure cause =
-          lastFailure == null && producer.kind().isBulk()
-              ? router.getBulkRamp().findRefusal()
-              : lastFailure;
-      failWrites(pending ->
+          lastFailure == null && bulk ? router.getBulkRamp().findRefusal() : lastFailure;
+      window.failWrites(pending ->
           pending.deadlineNanos <= nowNanos ? router.createTimeoutException(cause) : null);
       sendWrites();
     }
 
     @Override
     long getDeadlineNanos() {
-      return window.stream()
-          .filter(pending -> pending.response == null)
-          .mapToLong(pending -> pending.deadlineNanos)
-          .min()
-          .orElse(Router.NO_DEADLINE);
+      return window.getDeadlineNanos();
     }
   }
 }

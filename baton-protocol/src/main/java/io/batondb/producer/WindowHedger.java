@@ -4,7 +4,6 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.WriteRequest;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record WindowHedger(
     Router router,
     int partition,
-    List<InFlightWrite> window,
+    WriteWindow window,
     IntFunction<WriteRequest> createRequest,
     BiConsumer<InFlightWrite, Message> onResponse) {
   /** See {@link Operation#sendHedges}. */

@@ -6,9 +6,10 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * Keeps the many clients of a starting server waiting until its replicas have leaders, and its own have replayed their logs. A client
- * sends its backlog once it has an answer, and refusing that would delay the elections, the replay and the
- * other clients' handshakes. See journal/restart-storm.md.
+ * Keeps the many clients of a starting server waiting until its replicas have leaders, and its own
+ * have replayed their logs. A client sends its backlog once it has an answer, and refusing that
+ * would delay the elections, the replay and the other clients' handshakes. See
+ * journal/restart-storm.md.
  */
 final class SubscriptionGate {
   /** The backlog of fewer clients delays nothing. */
@@ -35,7 +36,8 @@ final class SubscriptionGate {
 
   /** Runs on every tick. Returns true once, when the start has ended. */
   boolean tryEndStart() {
-    if (started || (scheduler.getNanoTime() < deadlineNanos && !areReplicasStarted.getAsBoolean())) {
+    if (started
+        || (scheduler.getNanoTime() < deadlineNanos && !areReplicasStarted.getAsBoolean())) {
       return false;
     }
     started = true;
