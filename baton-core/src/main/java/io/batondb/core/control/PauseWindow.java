@@ -5,6 +5,8 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The time in which every write waits for a switchover: its pause, and the commit of the writes
@@ -24,6 +26,10 @@ public final class PauseWindow {
   private static final long MAX_ROUND_INTERVAL_NANOS = Duration.ofMillis(1500).toNanos();
 
   private final Scheduler scheduler;
+
+  /** An impaired controller still acts, so two servers may send rounds of markers at once. */
+  private final Map<Integer, Long> endNanosByController = new HashMap<>();
+
   private boolean paused;
   private long endNanos;
   private long fenceNearUntilNanos;
@@ -38,6 +44,7 @@ public final class PauseWindow {
     paused = roles.hasTransition(Transition.Kind.SWITCHOVER) && roles.getActive() == null;
     if (paused != wasPaused) {
       fenceNearUntilNanos = 0;
+      endNanosByController.clear();
       endNanos = scheduler.getNanoTime() + (paused ? MAX_PAUSE_NANOS : ACTIVATION_NANOS);
     }
   }
@@ -46,14 +53,19 @@ public final class PauseWindow {
    * The last round opens the window early, so that no poll or leadership transfer is in progress at
    * the fence. A new leader of the target would get the stream only a round trip later.
    */
-  public void followMarkers(MarkerPurpose purpose) {
-    if (!paused && purpose == MarkerPurpose.FENCE_SOON) {
-      fenceNearUntilNanos = scheduler.getNanoTime() + MAX_ROUND_INTERVAL_NANOS;
-      // The last round was slow, perhaps because of a server whose leaderships must leave.
-      endNanos = 0;
-    } else if (!paused && purpose == MarkerPurpose.FENCE_NEXT) {
-      endNanos = scheduler.getNanoTime() + PREPARATION_NANOS;
+  public void followMarkers(int controllerId, MarkerPurpose purpose) {
+    if (paused || purpose == MarkerPurpose.PREDICTION) {
+      return;
     }
+    long nowNanos = scheduler.getNanoTime();
+    if (purpose == MarkerPurpose.FENCE_SOON) {
+      fenceNearUntilNanos = nowNanos + MAX_ROUND_INTERVAL_NANOS;
+      // The last round was slow, perhaps because of a server whose leaderships must leave.
+      endNanosByController.remove(controllerId);
+    } else {
+      endNanosByController.put(controllerId, nowNanos + PREPARATION_NANOS);
+    }
+    endNanos = endNanosByController.values().stream().max(Long::compare).orElse(0L);
   }
 
   /** Returns whether a switchover's fence is a few rounds of markers away. */

@@ -7,6 +7,7 @@ import io.batondb.core.control.detector.FailureDetector;
 import io.batondb.core.control.detector.LoadShare;
 import io.batondb.core.control.detector.ServerCondition;
 import io.batondb.core.control.detector.SuccessorRanking;
+import io.batondb.core.control.detector.Suspicion;
 import io.batondb.core.control.disk.StorageMonitor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.shard.Replica;
@@ -144,7 +145,8 @@ public final class LeaderPolicy implements ProblemSource {
             storageMonitor.isBehindNow(),
             context.scheduler().getBusyPercent(),
             hasExtraLeaderships(),
-            isResigning()),
+            isResigning(),
+            context.getRole().isOwner() || context.metadata().getRoles().transition() != null),
         (serverId, probe) -> context.peers().send(serverId, Lane.CONTROL, probe));
     detector.listSuspectedServerIds().forEach(this::nominateSuccessors);
     demotedTickCount = detector.isDemoted() ? demotedTickCount + 1 : 0;
@@ -257,8 +259,18 @@ public final class LeaderPolicy implements ProblemSource {
         && context.getView().findAbandonmentReport() == null;
   }
 
+  /**
+   * While this server's storage is behind, every commit needs the suspect, so a takeover would only
+   * add an election to its stall. Raft's timeout still replaces a leader that does not resume.
+   */
+  private boolean needsSuspectForCommits(int suspectId) {
+    return detector.isDemoted()
+        && isStorageBehind()
+        && detector.findSuspicion(suspectId) != Suspicion.DISCONNECTED;
+  }
+
   private void nominateSuccessors(int suspectId) {
-    if (isOffline()) {
+    if (isOffline() || needsSuspectForCommits(suspectId)) {
       return;
     }
     for (Replica replica : shard.getReplicas()) {

@@ -244,6 +244,17 @@ class SlowServerScenarioTest {
   }
 
   @SeededTest
+  void stallsOf300MillisMoveNoLeadershipOfTheStandby(long seed) {
+    var fixture = new Fixture(seed, 5);
+    long expectedTermSum = fixture.sumTerms(WEST);
+    getProcess(fixture.getServer(WEST))
+        .limitDutyCycle(Duration.ofMillis(2013), Duration.ofMillis(300));
+    fixture.measureMaxWaitMillis(Duration.ofSeconds(20));
+
+    assertThat(fixture.sumTerms(WEST)).isEqualTo(expectedTermSum);
+  }
+
+  @SeededTest
   void stallsOf120MillisMoveNoLeadershipUnderNetworkDelay(long seed) {
     var fixture = new Fixture(seed, 5);
     long expectedTermSum = fixture.sumTerms();
@@ -327,6 +338,23 @@ class SlowServerScenarioTest {
     healing.cancel();
 
     assertThat(fixture.measureMaxWaitMillis(SETTLE_TIME)).isLessThan(50);
+    assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
+  }
+
+  @SeededTest
+  void stallOfALeaderWhoseFollowerHasASlowDiskCausesNoTakeover(long seed) {
+    var fixture = new Fixture(seed, 3);
+    fixture.getServer(EAST).getDisk().addLatency(Duration.ofSeconds(3));
+    fixture.measureMaxWaitMillis(SETTLE_TIME);
+    long expectedTermSum = fixture.sumTerms();
+    SimulatedProcess leader = getProcess(fixture.simulation.getPair().getServers(EAST).getLast());
+    fixture
+        .simulation
+        .getNetwork()
+        .getEvents()
+        .schedule(Duration.ofMillis(350), leader.pause()::cancel);
+
+    assertThat(fixture.measureMaxWaitMillis(SETTLE_TIME)).isLessThan(400);
     assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
   }
 
@@ -487,7 +515,11 @@ class SlowServerScenarioTest {
     }
 
     long sumTerms() {
-      return Scenario.getStatus(simulation).getCluster(EAST).partitions().stream()
+      return sumTerms(EAST);
+    }
+
+    long sumTerms(String cluster) {
+      return Scenario.getStatus(simulation).getCluster(cluster).partitions().stream()
           .mapToLong(PairStatus.PartitionStatus::term)
           .sum();
     }

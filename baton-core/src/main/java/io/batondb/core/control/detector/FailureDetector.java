@@ -34,6 +34,9 @@ public final class FailureDetector {
   private static final double MIN_SLOW_MEAN_MILLIS = 40;
   private static final double SLOW_MEAN_FACTOR = 4;
 
+  /** On the limits of a Standby, where a stall only adds lag, and so does each takeover. */
+  private static final double STANDBY_LIMIT_FACTOR = 3;
+
   /** Up to this many neighbors, a successor's limits double. More of them share the extra load. */
   private static final double RING_NEIGHBOR_COUNT = 4;
 
@@ -121,7 +124,9 @@ public final class FailureDetector {
     }
     List<PeerMonitor> neighbors =
         monitors.values().stream().filter(PeerMonitor::isMeasured).toList();
-    neighbors.forEach(monitor -> monitor.setSuspicion(evaluatePeer(monitor, neighbors)));
+    double limitFactor = condition.awaited() ? 1 : STANDBY_LIMIT_FACTOR;
+    neighbors.forEach(
+        monitor -> monitor.setSuspicion(evaluatePeer(monitor, neighbors, limitFactor)));
     evaluateSelf(condition, gapNanos - TICK_NANOS, neighbors);
     tickCount++;
     monitors.forEach((serverId, monitor) -> {
@@ -131,11 +136,13 @@ public final class FailureDetector {
     });
   }
 
-  private @Nullable Suspicion evaluatePeer(PeerMonitor peer, List<PeerMonitor> neighbors) {
+  private @Nullable Suspicion evaluatePeer(
+      PeerMonitor peer, List<PeerMonitor> neighbors, double limitFactor) {
     double delayMillis = Math.max(peer.getOverdueMillis(), peer.getRepeatedRoundTripMillis());
     double meanMillis = peer.getStatistics().getMeanMillis();
-    if (neighbors.size() < 2
-        || (delayMillis < MIN_TIMEOUT_MILLIS && meanMillis < MIN_SLOW_MEAN_MILLIS)) {
+    double timeoutMillis = limitFactor * MIN_TIMEOUT_MILLIS;
+    double slowMeanMillis = limitFactor * MIN_SLOW_MEAN_MILLIS;
+    if (neighbors.size() < 2 || (delayMillis < timeoutMillis && meanMillis < slowMeanMillis)) {
       return null;
     }
     List<PeerMonitor> others = neighbors.stream().filter(other -> !other.equals(peer)).toList();
@@ -149,8 +156,8 @@ public final class FailureDetector {
         mayHaveExtraLoad(peer) ? 1 + Math.min(1, RING_NEIGHBOR_COUNT / neighbors.size()) : 1;
     // More load lengthens the queues, but the ticks that send the probes do not wait in them.
     if (delayMillis >= TIMEOUT_PEAK_FACTOR * baselinePeakMillis
-        && (peer.getOverdueMillis() >= MIN_TIMEOUT_MILLIS
-            || delayMillis >= loadFactor * MIN_TIMEOUT_MILLIS)) {
+        && (peer.getOverdueMillis() >= timeoutMillis
+            || delayMillis >= loadFactor * timeoutMillis)) {
       return Suspicion.UNRESPONSIVE;
     }
     double baselineMeanMillis =
@@ -159,7 +166,7 @@ public final class FailureDetector {
             computeMedian(others, other -> other.getStatistics().getMeanMillis()));
 
     return meanMillis
-            >= Math.max(loadFactor * MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * baselineMeanMillis)
+            >= Math.max(loadFactor * slowMeanMillis, SLOW_MEAN_FACTOR * baselineMeanMillis)
         ? Suspicion.SLOW
         : null;
   }

@@ -8,10 +8,12 @@ package io.batondb.core.control.detector;
  * @param busyPercent the share of the time for which the owner thread is busy
  * @param extraLeaderships whether the server leads far more partitions than prefer it
  * @param resigning whether the server cannot serve as a leader
+ * @param awaited whether writes wait for the leaders of its cluster, or are about to
  */
 public record ServerCondition(
     boolean storageBehind,
     boolean storageBehindNow,
     int busyPercent,
     boolean extraLeaderships,
-    boolean resigning) {}
+    boolean resigning,
+    boolean awaited) {}

@@ -90,6 +90,16 @@ public final class Peer {
     }
   }
 
+  /**
+   * Dials a live server before there are records for it. The handshakes would delay a new leader's
+   * stream by two round trips between sites, also in a switchover's pause.
+   */
+  void openStreamConnection() {
+    if (findRecentHeartbeat() != null) {
+      channels.get(Lane.STREAM.ordinal()).getConnection();
+    }
+  }
+
   /** Sends a document that has just been committed, unless earlier ones fill the link. */
   void sendNewDocument(Message document) {
     if (documentChannel.getUnconfirmedCount() < MAX_UNCONFIRMED_DOCUMENT_COUNT) {

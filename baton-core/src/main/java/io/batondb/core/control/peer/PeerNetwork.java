@@ -53,6 +53,9 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
   private long topologyVersion;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
+  /** The servers of the other cluster that have a replica of one of this server's partitions. */
+  private Set<Integer> counterpartIds = Set.of();
+
   /**
    * @param onDisconnect gets the id of a server to which Raft messages may have been lost
    * @param receiver gets the peers' messages on the connections that this server has offered
@@ -109,6 +112,14 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
             .filter(replicas -> replicas.contains(self.id()))
             .flatMap(List::stream)
             .collect(Collectors.toSet()));
+    List<Integer> partitions = topology.getPartitions(self);
+    counterpartIds =
+        topology.placement().keySet().stream()
+            .filter(cluster -> !cluster.equals(self.cluster()))
+            .flatMap(cluster ->
+                partitions.stream()
+                    .flatMap(partition -> topology.getReplicas(cluster, partition).stream()))
+            .collect(Collectors.toSet());
   }
 
   public FailureDetector getDetector() {
@@ -200,6 +211,9 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
     PairView view = metadata.getView();
     for (Peer peer : peers.values()) {
       peer.closeStalledConnections();
+      if (counterpartIds.contains(peer.getServer().id())) {
+        peer.openStreamConnection();
+      }
       peer.send(
           Lane.CONTROL,
           new PeerMessage.Heartbeat(

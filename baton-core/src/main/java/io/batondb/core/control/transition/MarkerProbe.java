@@ -59,7 +59,7 @@ final class MarkerProbe {
     pendingServerCount = peers.size() + 1;
     var request = new MarkerRequest(id, purpose);
     peers.forEach(peer -> peer.send(Lane.CONTROL, request));
-    context.pauseWindow().followMarkers(purpose);
+    context.pauseWindow().followMarkers(context.self().id(), purpose);
     String target = Objects.requireNonNull(context.metadata().getRoles().getPeer(owner));
     context.peers().getPeers(target).forEach(peer -> peer.send(Lane.CONTROL, request));
     sendMarkers.accept(time -> receiveResponse(new MarkerResponse(id, time)));
@@ -67,7 +67,7 @@ final class MarkerProbe {
   }
 
   void respondToRequest(int serverId, MarkerRequest request) {
-    context.pauseWindow().followMarkers(request.purpose());
+    context.pauseWindow().followMarkers(serverId, request.purpose());
     if (!context.getRole().isOwner()) {
       return;
     }
@@ -93,6 +93,11 @@ final class MarkerProbe {
       // Leaderships have moved, and no further response can come.
       finishRound(roundId, TIMED_OUT);
     }
+  }
+
+  /** Returns whether every partition has confirmed a marker of the latest round. */
+  boolean isRoundComplete() {
+    return partitionCount >= context.metadata().getTopology().partitionCount();
   }
 
   private void finishRound(long id, long roundTripMillis) {

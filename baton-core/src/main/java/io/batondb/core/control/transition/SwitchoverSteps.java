@@ -126,7 +126,10 @@ final class SwitchoverSteps implements TransitionSteps {
                   || !roles.equals(context.metadata().getRoles())) {
                 return;
               }
-              if (beforeFence && criterion.areRoundsQuick(FenceCriterion.ROUND_COUNT, nowMillis)) {
+              // A partition without a marker has a new leader, whose stream has yet to catch up.
+              if (beforeFence
+                  && controller.getMarkerProbe().isRoundComplete()
+                  && criterion.areRoundsQuick(FenceCriterion.ROUND_COUNT, nowMillis)) {
                 controller.commit(RoleTransitions.fence(roles), List.of());
               } else if (!criterion.hasExpired(nowMillis)) {
                 sendMarkers(roles, criterion);

@@ -159,7 +159,7 @@ class FailureDetectorTest {
       if (nowMillis >= server.nextTickMillis) {
         server.nextTickMillis = nowMillis + random.nextInt(50, 53);
         server.detector.tick(
-            new ServerCondition(server.storageBehind, server.storageBehind, 0, false, false),
+            new ServerCondition(server.storageBehind, server.storageBehind, 0, false, false, true),
             (id, probe) ->
                 servers
                     .get(id - 1)
