@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.raft.RaftMessage;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +100,25 @@ class CopyRestartScenarioTest extends RunCopyTestBase {
     // A server with a slow disk passes its leaderships on, and its session ends meanwhile.
     Scheduler.Cancellable delay = sender.getDisk().addLatency(Duration.ofMillis(400));
     simulation.runFor(Duration.ofSeconds(30));
+    // The transfer needs the receiver's vote, and must precede the sender's next offer.
+    Scheduler.Cancellable droppedOffers =
+        simulation
+            .getNetwork()
+            .dropMessages((_, message) -> message instanceof PeerMessage.SnapshotOffer);
+    var leaders = new ArrayList<Machine>();
+    simulation
+        .getNetwork()
+        .addObserver((source, _, message) -> {
+          if (message instanceof PeerMessage.RaftEnvelope envelope
+              && envelope.message() instanceof RaftMessage.AppendRequest
+              && source.getSite().equals(EAST)
+              && !source.equals(sender.getMachine())) {
+            leaders.add(source);
+          }
+        });
     receiver.start();
+    simulation.runUntil("another replica led", () -> !leaders.isEmpty());
+    droppedOffers.cancel();
 
     simulation.runUntil("it had the rows", () -> hasAllRows(receiver));
     assertThat(delegations).isNotEmpty();

@@ -256,12 +256,13 @@ class GatewayScenarioTest {
         client.core.createTable(
             table, new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of())));
     Map<String, String> key = Map.of("id", "k".repeat(1000));
-    for (int step = 0; step < 40; step++) {
+    // A tick of the meter can miss one step, and must still count 10,000 requests.
+    for (int step = 0; step < 80; step++) {
       var reads =
-          IntStream.range(0, 800)
+          IntStream.range(0, 400)
               .mapToObj(_ -> client.core.get(table, key, ReadOptions.STALE))
               .toList();
-      simulation.runFor(Duration.ofMillis(100));
+      simulation.runFor(Duration.ofMillis(50));
       assertThat(reads).allMatch(CompletableFuture::isDone);
     }
     assertThat(client.process.getConnections()).hasSize(2 * SERVER_COUNT);
