@@ -32,8 +32,10 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <aws.version>2.61.10</aws.version>
-    <!-- The JVMs that run a module's test classes: one for every 8 cores. -->
-    <forkCount>0.125C</forkCount>
+    <!-- The JVMs that run a module's test classes. -->
+    <forkCount>2</forkCount>
+    <!-- A module's unit tests end before the optimizing compiler could repay its CPU time. -->
+    <test.jvmOptions>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m</test.jvmOptions>
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=io.batondb</errorprone.options>
   </properties>
 
@@ -313,7 +315,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>--enable-native-access=ALL-UNNAMED ${test.jvmOptions}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <!-- Parallel JVMs would share the file. -->
@@ -335,7 +337,7 @@
         </property>
       </activation>
       <properties>
-        <groups>!process | short-run</groups>
+        <groups>!process &amp; !extended</groups>
       </properties>
       <build>
         <plugins>
@@ -346,9 +348,6 @@
                 <batondb.simulation.scenarioSeedCount>1</batondb.simulation.scenarioSeedCount>
                 <!-- Each runs with and without accidents. -->
                 <batondb.simulation.seedCount>100</batondb.simulation.seedCount>
-                <!-- Only three tests start servers, so the limit of DeploymentParallelism would idle most cores. -->
-                <junit.jupiter.execution.parallel.config.strategy>dynamic</junit.jupiter.execution.parallel.config.strategy>
-                <junit.jupiter.execution.parallel.config.dynamic.factor>0.5</junit.jupiter.execution.parallel.config.dynamic.factor>
               </systemPropertyVariables>
             </configuration>
           </plugin>
@@ -413,6 +412,26 @@
                 </configuration>
               </execution>
             </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- On an older JDK, Maven starts one compiler for each module. -->
+      <id>forked-compiler</id>
+      <activation>
+        <jdk>(,25)</jdk>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <fork>true</fork>
+              <compilerArgs combine.children="append">
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+              </compilerArgs>
+            </configuration>
           </plugin>
         </plugins>
       </build>

@@ -13,6 +13,8 @@
     <excludedGroups>browser,drivers,s3</excludedGroups>
     <!-- DeploymentParallelism runs the tests in parallel, in one JVM. -->
     <forkCount>1</forkCount>
+    <!-- The simulator needs the optimizing compiler, but has no hot spot that would repay deep inlining. See journal/test-cycle.md. -->
+    <test.jvmOptions>-XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=8</test.jvmOptions>
   </properties>
   <dependencies>
     <dependency>
@@ -51,4 +53,43 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <id>short-run</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <!-- No test of this execution starts servers, so it needs no limit of DeploymentParallelism. -->
+                <id>default-test</id>
+                <configuration>
+                  <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:NewSize=600m ${test.jvmOptions}</argLine>
+                  <systemPropertyVariables>
+                    <junit.jupiter.execution.parallel.config.strategy>dynamic</junit.jupiter.execution.parallel.config.strategy>
+                  </systemPropertyVariables>
+                </configuration>
+              </execution>
+              <execution>
+                <id>short-run-processes</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <groups>short-run</groups>
+                  <argLine>--enable-native-access=ALL-UNNAMED -XX:TieredStopAtLevel=1</argLine>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

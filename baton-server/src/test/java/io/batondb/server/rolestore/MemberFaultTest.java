@@ -22,6 +22,7 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.parallel.Execution;
 
 /** Disk errors, damaged files and interrupted elections on three real members. */
 @Timeout(300)
+@Tag("extended")
 final class MemberFaultTest {
   private static final int SESSION_TIMEOUT_MILLIS = 10_000;
 

@@ -40,11 +40,13 @@ import java.util.stream.Stream;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("extended")
 class ZooKeeperRoleStoreTest {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(60);
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.transport.TransportSecurity;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("extended")
 class WarmUpTest {
   @Test
   void warmUpCompletesItsSwitchovers(@TempDir Path directory) throws Exception {

@@ -12,11 +12,13 @@ import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.process.workload.ServerProbe;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changes of the catalog that the Active cannot receive. */
 class CatalogProcessTest extends ProcessTestBase {
   @Test
+  @Tag("short-run")
   void isolatedActiveAnswersNothingOfATableThatWasDroppedAndCreatedAgain() throws Exception {
     var key = new RowKey("p0", 0);
     RecordingClient.create(deployment, Site.EAST, "writer").put(key);

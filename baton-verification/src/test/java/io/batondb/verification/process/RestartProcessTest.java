@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
 import java.time.Duration;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Recovery after SIGKILL, under load. */
 class RestartProcessTest extends ProcessTestBase {
   @Test
-  @Tag("short-run")
   void killedServersRecoverAloneAndAsAMajority() throws Exception {
     workloads.startAllPaths();
     for (int number = 1; number <= 3; number++) {

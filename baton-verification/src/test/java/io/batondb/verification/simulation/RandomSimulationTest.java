@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,7 @@ class RandomSimulationTest {
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
+  @Tag("extended")
   void seedReplaysExactly(long seed) {
     RandomScenario.Result result = RandomScenario.runSeed(seed);
 
@@ -51,6 +53,7 @@ class RandomSimulationTest {
 
   /** The iteration order of {@code Set.of} and {@code Map.of} differs only between JVMs. */
   @Test
+  @Tag("extended")
   void seedsReplayExactlyInAnotherJvm() throws IOException {
     Process process =
         new ProcessBuilder(

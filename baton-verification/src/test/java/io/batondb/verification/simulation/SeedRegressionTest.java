@@ -16,6 +16,7 @@ import io.batondb.verification.simulation.runtime.EventQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,7 @@ class SeedRegressionTest {
         1015525, 1073483, 1013475, 1028306, 1083311, 1086118, 1085974, 1013882, 1025896, 1032242,
         1033154, 1049119, 1052673, 1065918, 5049012, 7023210, 4001016
       })
+  @Tag("extended")
   void formerlyFailingSeedPasses(long seed) {
     assertThat(RandomScenario.runSeed(seed, List.of(), PathChoice.DIRECT).acknowledgedCount())
         .isPositive();
