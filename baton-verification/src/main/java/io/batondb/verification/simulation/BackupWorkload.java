@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.backup.Backups;
 import io.batondb.producer.backup.Restores;
 import io.batondb.protocol.BackupLocation;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,16 +27,28 @@ final class BackupWorkload {
   private static final Duration UPLOAD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration RETENTION = Duration.ofDays(1);
 
+  // A server derives the size of its objects from that of its cache.
+  private static final int OBJECTS_PER_CACHE = 16;
+  private static final int MIN_OBJECT_BYTES = 1 << 10;
+
+  /** A row of the workloads with its share of a record's headers. */
+  private static final int BYTES_PER_POSITION = 128;
+
+  /** The longest call of a simulated location. */
+  private static final Duration UPLOAD_DURATION = Duration.ofMillis(400);
+
   private final Simulation simulation;
   private final SimulatedPair pair;
   private final EventQueue events;
   private final RowTimeline timeline;
   private final SimulatedBackupSession session;
   private final Backups backups;
+  private final long objectBytes;
   private int restoreCount;
 
   /** Starts the backup. Call it before the first write. */
-  BackupWorkload(Simulation simulation) {
+  BackupWorkload(Simulation simulation, NodeSettings settings) {
+    objectBytes = Math.max(MIN_OBJECT_BYTES, settings.cacheBytes() / OBJECTS_PER_CACHE);
     this.simulation = simulation;
     pair = simulation.getPair();
     events = simulation.getDeployment().getEvents();
@@ -67,11 +81,22 @@ final class BackupWorkload {
     }
   }
 
-  /** A small cache makes small objects, so the timeout runs only while the point stands still. */
+  /**
+   * The deadline allows for one upload of the whole stream, since a small cache makes many objects.
+   */
   private void awaitRestorePoint(long timeMillis) {
+    long positionCount =
+        IntStream.range(0, pair.getPartitionCount()).mapToLong(pair::getMaxPosition).sum();
+    long deadlineNanos =
+        events.getNanoTime()
+            + Simulation.PROGRESS_TIMEOUT
+                .plus(
+                    UPLOAD_DURATION.multipliedBy(positionCount * BYTES_PER_POSITION / objectBytes))
+                .toNanos();
     long reachedMillis = 0;
     long progressNanos = events.getNanoTime();
     while (reachedMillis < timeMillis
+        && events.getNanoTime() < deadlineNanos
         && events.getNanoTime() - progressNanos < Simulation.PROGRESS_TIMEOUT.toNanos()) {
       simulation.runFor(UPLOAD_INTERVAL);
       long restorePointMillis = backups.getStatus().getRestorePointMillis();

@@ -125,7 +125,7 @@ public final class RandomScenario {
             churn ? settings.withNode(settings.node().withCursors(CHURN_SETTINGS)) : settings);
     BackupWorkload backup =
         hasFeatures && (seed - 5) % FEATURE_SEED_DIVISOR == 0
-            ? new BackupWorkload(simulation)
+            ? new BackupWorkload(simulation, settings.node())
             : null;
     if (churn) {
       simulation

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.core.common.TimeSource;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
@@ -24,6 +25,7 @@ import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +125,9 @@ public final class ChangeProbe implements SideWorkload {
   public CompletableFuture<?> startChange(boolean repeated) {
     CompletableFuture<Message> response =
         lastStep.thenCompose(_ -> {
+          if (change == Change.OPEN_LOAD) {
+            probeFutureVersion();
+          }
           AdminRequest request = createChange();
           if (request instanceof AdminRequest.OpenLoad load) {
             deployment.recordRequestedVersion(load.rowVersion());
@@ -143,6 +148,24 @@ public final class ChangeProbe implements SideWorkload {
           return runProbes(result, PROBE_ROUND_COUNT);
         });
     return response;
+  }
+
+  /** No agreed time of a simulation is ahead by another {@code MAX_CLOCK_SKEW_MICROS}. */
+  private void probeFutureVersion() {
+    long version = admin.getTimeMicros();
+    if (version - Machine.getTrueMicros(events) > 2 * TimeSource.MAX_CLOCK_SKEW_MICROS) {
+      admin
+          .getRouter()
+          .send(
+              adminDestination,
+              new AdminRequest.OpenLoad(admin.getTableId(), "future", version),
+              response -> {
+                if (!(response instanceof Failure)) {
+                  admin.reportViolation(
+                      "version=%d from the future has opened %s".formatted(version, response));
+                }
+              });
+    }
   }
 
   private AdminRequest createChange() {

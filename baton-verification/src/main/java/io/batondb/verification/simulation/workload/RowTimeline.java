@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,11 +23,14 @@ public final class RowTimeline {
   private record TimedRow(StoredRow row, long timeMillis) {}
 
   private final SimulatedPair pair;
+  private final long[] startPositions;
   private final Map<Receipt, TimedRow> rowsByReceipt = new LinkedHashMap<>();
 
   /** Starts to observe {@code pair}. */
   public RowTimeline(SimulatedPair pair) {
     this.pair = pair;
+    startPositions =
+        IntStream.range(0, pair.getPartitionCount()).mapToLong(pair::getMaxPosition).toArray();
     pair.addRowObserver(this::recordRow);
   }
 
@@ -44,10 +48,16 @@ public final class RowTimeline {
                           candidate.epoch() == epoch
                               && candidate.record() != null
                               && !candidate.record().getBatches().isEmpty());
+          if (range != null && range.record() != null) {
+            return new TimedRow(row, range.record().getTimeMillis());
+          }
+          if (row.position() > startPositions[partition]) {
+            throw new AssertionError(
+                "server=%s has applied %s in partition=%d without a committed record"
+                    .formatted(server, row, partition));
+          }
           // A restart applies rows from before this observer again, whose records may be gone.
-          return range == null || range.record() == null
-              ? null
-              : new TimedRow(row, range.record().getTimeMillis());
+          return null;
         });
   }
 
