@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import org.junit.jupiter.api.Test;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -146,6 +147,31 @@ class DiscardedWitnessScenarioTest {
     Scenario.requireCompleted(simulation.awaitResult(rejoin));
     simulation.finishAndVerify();
     assertThat(pair.getLossReports()).isEmpty();
+  }
+
+  /** The server must win an election just after it has caught up, so the leader's end varies. */
+  @Test
+  void serverThatHasMissedTheConfirmationAndLeadsAtOnceReportsNoLoss() {
+    for (int killDelayMillis = 700; killDelayMillis <= 1100; killDelayMillis += 50) {
+      Simulation simulation = restartWithoutStandby(1);
+      SimulatedPair pair = simulation.getPair();
+      SimulatedServer absent = pair.getServers(EAST).getFirst();
+      absent.kill();
+      pair.getServers(WEST).forEach(SimulatedServer::start);
+      Scenario.writeToEveryPartition(simulation);
+      Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+      var _ = Scenario.blockStream(simulation);
+      var _ = simulation.getOperator().startRejoin(true);
+      simulation.runFor(Duration.ofSeconds(5));
+
+      absent.start();
+      var _ = absent.getDisk().addLatency(Duration.ofMillis(100));
+      simulation.runFor(Duration.ofMillis(killDelayMillis));
+      pair.getServers(EAST).get(1).kill();
+      simulation.runFor(Duration.ofSeconds(6));
+
+      assertThat(pair.getLossReports()).as("reports after killDelayMillis=%d", killDelayMillis).isEmpty();
+    }
   }
 
   /** See journal/random-seed-failures.md. */

@@ -261,6 +261,8 @@ public final class Replica implements PendingCheckpoint.Source {
           .addElection(MemberIds.getServerId(raft.getLeaderId()), partition, announcedTerm);
     }
     if (leadership == null && raft.isLeader() && log.hasAppliedCurrentTerm()) {
+      // An earlier leader may have ended the wait for the Standby since the last periodic check.
+      restartCheck.checkProgress();
       leadership = new Leadership(context, raft, log, members, remoteLeader, host);
       writePath.setTail(leadership.getTail());
       leadership.announceProgress();
