@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import org.junit.jupiter.api.Test;
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
@@ -146,6 +147,18 @@ class PowerLossScenarioTest {
                     partition -> pair.getLogs().isVoter(pair.getGroup(EAST, partition), absent)));
 
     requireReportAfterReturn(simulation, lost);
+  }
+
+  @Test
+  @ExpectedFailure("writes that the image lacks")
+  void writesThatABlockImageLacksAreReportedIfTheOtherCopyNeverReturns() {
+    var simulation = new Simulation(1);
+    List<Write> lost = continueOnBlockImage(simulation);
+
+    writeHop(simulation, 2);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(lost).as("writes that the image lacks").allMatch(write -> isLost(simulation, write));
   }
 
   /** Starts all servers but the first, which alone has the returned writes. */

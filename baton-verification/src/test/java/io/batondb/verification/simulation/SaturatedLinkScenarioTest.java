@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.producer.Destination;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,21 +60,38 @@ class SaturatedLinkScenarioTest {
 
   @Test
   void forcedFailoverDoesNotWaitForTheActivesReports() {
-    List<Machine> servers =
-        simulation.getPair().getServers().stream().map(SimulatedServer::getMachine).toList();
-    simulation
-        .getNetwork()
-        .addDelay(
-            (source, destination, _) ->
-                servers.containsAll(List.of(source, destination))
-                    && !source.getSite().equals(destination.getSite()),
-            Duration.ofSeconds(2));
+    simulation.getNetwork().addDelay(selectServerLinks(), Duration.ofSeconds(2));
     simulation.runFor(Duration.ofSeconds(10));
 
     var _ = simulation.getOperator().startFailover(true);
     simulation.runFor(Duration.ofSeconds(7));
 
     assertThat(simulation.getPair().getRoles().getActive()).isEqualTo(WEST);
+  }
+
+  /** {@code baton failover} requests statuses for its progress, and until the pair is writable. */
+  @Test
+  @ExpectedFailure("the duration of a status")
+  void statusOfTheNewActiveDoesNotWaitForTheOldOne() {
+    simulation.getNetwork().addDelay(selectServerLinks(), Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofSeconds(10));
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startFailover(true)));
+    EventQueue events = simulation.getDeployment().getEvents();
+    long startNanos = events.getNanoTime();
+
+    simulation.awaitResult(simulation.getOperator().getStatus(new Destination.AnyServer(WEST)));
+
+    assertThat(Duration.ofNanos(events.getNanoTime() - startNanos))
+        .as("the duration of a status")
+        .isLessThan(Duration.ofSeconds(2));
+  }
+
+  private PathFilter selectServerLinks() {
+    List<Machine> servers =
+        simulation.getPair().getServers().stream().map(SimulatedServer::getMachine).toList();
+    return (source, destination, _) ->
+        servers.containsAll(List.of(source, destination))
+            && !source.getSite().equals(destination.getSite());
   }
 
   @Test

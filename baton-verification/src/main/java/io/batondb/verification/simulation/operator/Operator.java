@@ -92,8 +92,12 @@ public final class Operator {
   }
 
   public CompletableFuture<PairStatus> getStatus() {
+    return getStatus(Destination.ANY_SERVER);
+  }
+
+  public CompletableFuture<PairStatus> getStatus(Destination destination) {
     return callServer(
-            Destination.ANY_SERVER, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
+            destination, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
         .thenApply(AdminRequest.StatusResponse::status);
   }
 
