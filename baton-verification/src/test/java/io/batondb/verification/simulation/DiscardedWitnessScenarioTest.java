@@ -1,5 +1,8 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.core.port.ServerLog;
 import org.junit.jupiter.api.Test;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -196,6 +199,38 @@ class DiscardedWitnessScenarioTest {
 
     simulation.awaitResult(rejoin);
     simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void crashJustAfterAWaitHasBegunDoesNotSpreadItToOtherPartitions(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(3));
+    pair.getServers(WEST).forEach(SimulatedServer::cutPower);
+    List<SimulatedServer> copied = pair.getReplicas(EAST, 0).subList(0, 2);
+    copied.forEach(RestartScenarioTest::crashAndCopyFiles);
+    copied.forEach(SimulatedServer::start);
+    simulation.runUntil(
+        "a wait was stored",
+        () -> copied.stream().anyMatch(DiscardedWitnessScenarioTest::hasStoredWait));
+
+    pair.getServers(EAST).forEach(SimulatedServer::cutPower);
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+
+    List<RowKey> keysWithIntactMajority =
+        RowKey.listKeysByPartition(pair.getPartitionCount()).stream()
+            .filter(key ->
+                !pair.getReplicas(EAST, key.getPartition(pair.getPartitionCount()))
+                    .containsAll(copied))
+            .toList();
+    assertThat(Scenario.writeKeys(simulation, keysWithIntactMajority, ClientWorkload::put))
+        .isNotEmpty();
+  }
+
+  private static boolean hasStoredWait(SimulatedServer server) {
+    return server.getDisk().getImage().getState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID).length > 0;
   }
 
   @SeededTest

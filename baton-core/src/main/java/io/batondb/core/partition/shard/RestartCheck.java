@@ -41,7 +41,7 @@ public final class RestartCheck {
     state.recordStart(
         storedWaits.getRecoveredWait(log.getPartition(), epoch),
         evidence.unwitnessed() ? epoch : 0);
-    storeWait = () -> storedWaits.storeWaitForAllPartitions(context.getView().getRoles().epoch());
+    storeWait = () -> storedWaits.storeWait(log.getPartition(), context.getView().getRoles().epoch());
     long selfId = raft.getSelfId();
     boolean wasUncertain = raft.isUncertain();
     boolean onlyVoter = raft.getMembership().voters().equals(List.of(selfId));

@@ -9,17 +9,21 @@ import java.util.Objects;
 
 /**
  * The state of {@link ServerLog#UNCONFIRMED_STREAMS_GROUP_ID}. It is empty if no partition waits.
- * Otherwise it has one byte and the partitions' waits. A partition without an entry waits too, from
- * the epoch of the entry of {@link #ANY_PARTITION}, or else from that of the restart.
+ * Otherwise it has one byte and the partitions' waits. The first entry of a partition or of {@link
+ * #ANY_PARTITION} counts. A partition without one waits too, from the epoch of the restart.
  */
 final class StoredWaits {
   private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
   private static final byte WAITING_FLAG = 1;
   private static final int ANY_PARTITION = -1;
 
+  /** Each added wait rewrites the whole state, so beyond this count one entry covers all. */
+  private static final int MAX_ADDED_COUNT = 128;
+
   private final ServerLog log;
   private final byte[] recovered;
   private byte[] stored;
+  private int addedCount;
 
   StoredWaits(ServerLog log) {
     this.log = log;
@@ -31,10 +35,14 @@ final class StoredWaits {
 
   /** Returns the wait that the previous run has left for {@code partition}. */
   StandbyWait getRecoveredWait(int partition, long currentEpoch) {
-    if (recovered.length == 0) {
+    return decodeWait(recovered, partition, currentEpoch);
+  }
+
+  private static StandbyWait decodeWait(byte[] data, int partition, long currentEpoch) {
+    if (data.length == 0) {
       return StandbyWait.NONE;
     }
-    ByteBuffer state = ByteBuffer.wrap(recovered).position(1);
+    ByteBuffer state = ByteBuffer.wrap(data).position(1);
     while (state.remaining() >= ENTRY_BYTES) {
       int entryPartition = state.getInt();
       var wait = new StandbyWait(state.getLong(), state.getLong());
@@ -45,18 +53,36 @@ final class StoredWaits {
     return StandbyWait.forEpoch(currentEpoch);
   }
 
-  /** Covers any number of new waits with one small write, until the next {@link #storeWaits}. */
-  void storeWaitForAllPartitions(long epoch) {
-    storeState(
-        ByteBuffer.allocate(1 + ENTRY_BYTES)
-            .put(WAITING_FLAG)
-            .putInt(ANY_PARTITION)
-            .putLong(epoch)
-            .putLong(Long.MAX_VALUE)
-            .array());
+  /** Adds a new wait to the stored ones, until the next {@link #storeWaits}. */
+  void storeWait(int partition, long epoch) {
+    StandbyWait wait = StandbyWait.forEpoch(epoch);
+    if (decodeWait(stored, partition, epoch).equals(wait)) {
+      return;
+    }
+    if (++addedCount > MAX_ADDED_COUNT) {
+      storeState(encodeState(ANY_PARTITION, wait, new byte[] {WAITING_FLAG}));
+      return;
+    }
+    byte[] others =
+        stored.length > 0
+            ? stored
+            : encodeState(ANY_PARTITION, StandbyWait.NONE, new byte[] {WAITING_FLAG});
+    storeState(encodeState(partition, wait, others));
+  }
+
+  /** Returns {@code state} with a new first entry, which overrides the later ones. */
+  private static byte[] encodeState(int partition, StandbyWait wait, byte[] state) {
+    return ByteBuffer.allocate(state.length + ENTRY_BYTES)
+        .put(WAITING_FLAG)
+        .putInt(partition)
+        .putLong(wait.epoch())
+        .putLong(wait.position())
+        .put(state, 1, state.length - 1)
+        .array();
   }
 
   void storeWaits(List<Replica> replicas) {
+    addedCount = 0;
     if (replicas.stream()
         .allMatch(replica -> replica.getRestartCheck().getState().getWait().epoch() == 0)) {
       storeState(new byte[0]);

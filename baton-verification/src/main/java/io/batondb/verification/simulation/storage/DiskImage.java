@@ -178,7 +178,7 @@ public final class DiskImage {
     return getState(ServerLog.DROPPED_BATCH_GROUP_ID).length > 0;
   }
 
-  private byte[] getState(int groupId) {
+  public byte[] getState(int groupId) {
     GroupLog log = logs.get(groupId);
     return Objects.requireNonNullElse(log == null ? null : log.recover().state(), new byte[0]);
   }
