@@ -437,7 +437,7 @@
       </build>
     </profile>
     <profile>
-      <!-- The formatter needs Maven itself on JDK 25. Run "mvn spotless:apply" to format. -->
+      <!-- The formatter needs Maven itself on JDK 25. Run "mvn spotless:apply" to format; .ci/run checks it. -->
       <id>formatter</id>
       <activation>
         <jdk>[25,)</jdk>
@@ -456,13 +456,6 @@
                 <removeUnusedImports/>
               </java>
             </configuration>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>check</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -208,6 +209,7 @@ final class LegacyMigrationTest {
   /** Each loss hits a new copy of the old store, so that no operation is skipped. */
   @ParameterizedTest
   @EnumSource
+  @Tag("extended")
   void powerLossAtEachOperationOfEitherStoreLosesNothing(LegacyOutcome outcome) throws IOException {
     var random = new SplittableRandom(outcome.ordinal());
     Map<String, byte[]> originalFiles = readLegacyFiles();

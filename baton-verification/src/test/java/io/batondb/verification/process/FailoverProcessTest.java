@@ -12,7 +12,6 @@ import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -98,7 +97,6 @@ class FailoverProcessTest extends ProcessTestBase {
   }
 
   @Test
-  @Tag("short-run")
   void manyClientsFollowASwitchoverARestartAndAFailover() throws Exception {
     workloads.startAllPaths();
     for (int index = 0; index < STORM_CLIENT_COUNT; index++) {

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -51,6 +52,7 @@ class ProducerProcessTest extends ProcessTestBase {
   }
 
   @Test
+  @Tag("short-run")
   void chunkAndRowThatAreResentToTheNewActiveOverwriteNothing() throws Exception {
     HttpCaller http = deployment.addResource(new HttpCaller(deployment));
     List<RowKey> keys = RowKey.listKeysByPartition(deployment.getTable().partitionCount());

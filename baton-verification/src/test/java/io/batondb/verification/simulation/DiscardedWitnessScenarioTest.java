@@ -1,14 +1,11 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.verification.simulation.workload.ClientWorkload;
-import io.batondb.verification.simulation.workload.RowKey;
-import io.batondb.core.port.ServerLog;
-import org.junit.jupiter.api.Test;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Scheduler;
@@ -22,9 +19,12 @@ import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A discard of the Standby causes a loss report only while the Active awaits its confirmation. */
 class DiscardedWitnessScenarioTest {
@@ -173,7 +173,9 @@ class DiscardedWitnessScenarioTest {
       pair.getServers(EAST).get(1).kill();
       simulation.runFor(Duration.ofSeconds(6));
 
-      assertThat(pair.getLossReports()).as("reports after killDelayMillis=%d", killDelayMillis).isEmpty();
+      assertThat(pair.getLossReports())
+          .as("reports after killDelayMillis=%d", killDelayMillis)
+          .isEmpty();
     }
   }
 

@@ -1,12 +1,12 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.producer.Destination;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.LoadChangeLog;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;

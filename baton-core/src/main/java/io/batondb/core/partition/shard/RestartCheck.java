@@ -41,7 +41,8 @@ public final class RestartCheck {
     state.recordStart(
         storedWaits.getRecoveredWait(log.getPartition(), epoch),
         evidence.unwitnessed() ? epoch : 0);
-    storeWait = () -> storedWaits.storeWait(log.getPartition(), context.getView().getRoles().epoch());
+    storeWait =
+        () -> storedWaits.storeWait(log.getPartition(), context.getView().getRoles().epoch());
     long selfId = raft.getSelfId();
     boolean wasUncertain = raft.isUncertain();
     boolean onlyVoter = raft.getMembership().voters().equals(List.of(selfId));

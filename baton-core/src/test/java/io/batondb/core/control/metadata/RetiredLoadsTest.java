@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RetiredLoadsTest {
@@ -21,6 +22,7 @@ class RetiredLoadsTest {
   }
 
   @Test
+  @Tag("extended")
   void millionLoadsTakeEightMebibytesAndLeaveNewIdsUsable() {
     generateLoads("old", 1_000_000)
         .forEach(load -> shards.put(RetiredLoads.getPath(load), getShard(load).withLoad(load)));

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +125,7 @@ class CursorMemoryTest {
   }
 
   @Test
+  @Tag("extended")
   void millionEndedLoadsReleaseNeitherAnOpenLoadNorOneThatALossReportNeeds() {
     startPartition(16);
     Batch open = addProducer(ProducerId.Kind.LOAD);

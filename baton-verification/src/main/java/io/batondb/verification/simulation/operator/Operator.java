@@ -96,8 +96,7 @@ public final class Operator {
   }
 
   public CompletableFuture<PairStatus> getStatus(Destination destination) {
-    return callServer(
-            destination, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
+    return callServer(destination, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
         .thenApply(AdminRequest.StatusResponse::status);
   }
 
