@@ -5,8 +5,6 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowRange;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 /**
  * Bounds the reads that all partitions of a server have accepted, by their memory and their delay.
@@ -58,30 +56,53 @@ public final class ReadBudget {
     return range.prefix() == null ? scans : lookups;
   }
 
+  /** A read in a {@link StoreQueue}. It is its own list node, so its removal needs no search. */
+  public static final class QueuedRead {
+    private final long startNanos;
+    private QueuedRead previous = this;
+    private QueuedRead next = this;
+
+    private QueuedRead(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
   /** The reads that one thread pool of the row store has not answered. */
   public static final class StoreQueue {
-    private final SequencedMap<Long, Long> startNanosById = new LinkedHashMap<>();
-    private long nextId;
+    /** Precedes the oldest read, and follows the newest. */
+    private final QueuedRead sentinel = new QueuedRead(0);
 
-    /** Returns the id for {@link #removeRead}, or throws OVERLOADED during a backlog. */
-    public long addRead(long nowNanos) {
+    private int readCount;
+
+    /** Returns the argument of {@link #removeRead}, or throws OVERLOADED during a backlog. */
+    public QueuedRead addRead(long nowNanos) {
       int delayedCount = 0;
-      for (long startNanos : startNanosById.values()) {
-        if (nowNanos - startNanos <= MAX_DELAY_NANOS) {
-          break;
-        }
+      for (QueuedRead read = sentinel.next;
+          delayedCount < readCount && nowNanos - read.startNanos > MAX_DELAY_NANOS;
+          read = read.next) {
         if (++delayedCount == MAX_DELAYED_COUNT) {
           throw new BatonException(
               ErrorCode.OVERLOADED,
-              "the server's disk is over a second behind, with readCount=" + startNanosById.size());
+              "the server's disk is over a second behind, with readCount=" + readCount);
         }
       }
-      startNanosById.put(nextId, nowNanos);
-      return nextId++;
+      var read = new QueuedRead(nowNanos);
+      read.previous = sentinel.previous;
+      read.next = sentinel;
+      read.previous.next = read;
+      sentinel.previous = read;
+      readCount++;
+      return read;
     }
 
-    public void removeRead(long readId) {
-      startNanosById.remove(readId);
+    /** Must be called once for each result of {@link #addRead}. */
+    public void removeRead(QueuedRead read) {
+      read.previous.next = read.next;
+      read.next.previous = read.previous;
+      // A removed read in the old generation would otherwise keep all later ones alive.
+      read.previous = read;
+      read.next = read;
+      readCount--;
     }
   }
 }

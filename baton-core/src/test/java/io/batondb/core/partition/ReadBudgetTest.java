@@ -31,12 +31,14 @@ class ReadBudgetTest {
   @Test
   void backlogOfScansRefusesScansButNotLookups() {
     ReadBudget.StoreQueue scans = budget.getQueue(RowRange.ALL);
-    List<Long> readIds =
+    List<ReadBudget.QueuedRead> reads =
         Stream.generate(() -> scans.addRead(0)).limit(ReadBudget.MAX_DELAYED_COUNT).toList();
     long laterNanos = Duration.ofSeconds(2).toNanos();
     assertThatThrownBy(() -> scans.addRead(laterNanos)).hasMessageContaining("behind");
-    assertThat(budget.getQueue(RowRange.forKey(new byte[2])).addRead(laterNanos)).isZero();
-    scans.removeRead(readIds.getFirst());
-    assertThat(scans.addRead(laterNanos)).isNotIn(readIds);
+    assertThat(budget.getQueue(RowRange.forKey(new byte[2])).addRead(laterNanos)).isNotNull();
+    scans.removeRead(reads.get(reads.size() / 2));
+    assertThat(scans.addRead(laterNanos)).isNotIn(reads);
+    assertThatThrownBy(() -> scans.addRead(2 * laterNanos))
+        .hasMessageContaining("readCount=" + ReadBudget.MAX_DELAYED_COUNT);
   }
 }

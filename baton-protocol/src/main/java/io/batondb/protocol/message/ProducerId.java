@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity of a writer. Each partition keeps one cursor per producer.
@@ -73,6 +74,17 @@ public record ProducerId(Kind kind, long high, long low) {
   /** Returns the partition that keeps the content hash of every chunk of this load. */
   public int getAnchorPartition(int partitionCount) {
     return Math.floorMod(low, partitionCount);
+  }
+
+  /** Each write has several map operations, and a record's own methods call method handles. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ProducerId id && low == id.low && high == id.high && kind == id.kind;
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(31 * high + low);
   }
 
   private static ProducerId hashName(Kind kind, String name) {

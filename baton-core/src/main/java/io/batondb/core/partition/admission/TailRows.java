@@ -12,8 +12,8 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.schema.RangeKeys;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ final class TailRows {
   private static final class TableIndex {
     final int tableId;
     final long startPosition;
-    final Map<ByteBuffer, Entry> entries = new HashMap<>();
+    final Map<EntryKey, Entry> entries = new HashMap<>();
 
     /** The range deletes that are not applied yet, in the order of their positions. */
     final Deque<AppendedRange> ranges = new ArrayDeque<>(0);
@@ -69,14 +69,17 @@ final class TailRows {
       this.startPosition = startPosition;
     }
 
-    Entry getOrAddEntry(byte[] key) {
-      return entries.computeIfAbsent(
-          ByteBuffer.wrap(key),
-          _ -> {
-            var entry = new Entry(this, key);
-            ranges.forEach(range -> range.applyTo(entry));
-            return entry;
-          });
+    Entry getOrAddEntry(byte[] keyBytes) {
+      var key = new EntryKey(keyBytes);
+      Entry entry = entries.get(key);
+      if (entry == null) {
+        entry = new Entry(this, key);
+        entries.put(key, entry);
+        for (AppendedRange range : ranges) {
+          range.applyTo(entry);
+        }
+      }
+      return entry;
     }
   }
 
@@ -84,7 +87,7 @@ final class TailRows {
 
   private record AppendedRange(RowRange range, long version, long position) {
     void applyTo(Entry entry) {
-      if (version > entry.row.version() && range.containsKey(entry.key)) {
+      if (version > entry.row.version() && range.containsKey(entry.key.getBytes())) {
         entry.row = new CurrentRow(version, null);
       }
     }
@@ -93,7 +96,7 @@ final class TailRows {
   /** One key. It follows every write for as long as it is pinned. */
   static final class Entry {
     private final TableIndex table;
-    private final byte[] key;
+    private final EntryKey key;
     private CurrentRow row = CurrentRow.NONE;
 
     /** Whether {@link #row} outranks or includes the stored row. */
@@ -106,7 +109,7 @@ final class TailRows {
     /** Null unless a read is deferred or running. */
     private @Nullable List<ReadListener> listeners;
 
-    private Entry(TableIndex table, byte[] key) {
+    private Entry(TableIndex table, EntryKey key) {
       this.table = table;
       this.key = key;
     }
@@ -163,10 +166,15 @@ final class TailRows {
     return entry;
   }
 
+  /**
+   * Must be followed by {@link #removeIfUnused}. A write of the key in between reuses the entry.
+   */
   void unpinEntry(Entry entry) {
     entry.pinCount--;
     entry.table.pinCount--;
-    removeIfUnused(entry);
+    if (isUnused(entry)) {
+      releaseStoredBytes(entry);
+    }
   }
 
   private void requestRead(Entry entry) {
@@ -184,36 +192,55 @@ final class TailRows {
 
   private void startRead(Entry entry) {
     int tableId = entry.table.tableId;
-    RowRange range = RowRange.forKey(entry.key);
+    RowRange range = RowRange.forKey(entry.key.getBytes());
     Retention retention =
         Retention.atTime(
             context.getView().findExpiryRule(tableId), log.getHead().timeMillis() * 1000, 0);
-    ReadBudget.StoreQueue queue = context.memory().getReads().getQueue(range);
-    long readId = queue.addRead(context.getNanoTime());
+    var read = new StoredRowRead(entry, context.memory().getReads().getQueue(range));
     context
         .rowStore()
         .read(
             log.getKeyspaces().getLive(),
             new RowQuery(tableId, range, 1, /* includeTombstones= */ true, retention)
                 .withRangeMode(RowQuery.RangeMode.AS_TOMBSTONE),
-            page -> {
-              queue.removeRead(readId);
-              if (context.memory().canKeepStoredRow()) {
-                mergeStoredRow(entry, page.rows());
-                finishRead(entry, null);
-              } else {
-                finishRead(
-                    entry,
-                    new BatonException(
-                        ErrorCode.OVERLOADED,
-                        "server=%s holds too many rows of waiting updates"
-                            .formatted(context.self().name())));
-              }
-            },
-            () -> {
-              queue.removeRead(readId);
-              finishRead(entry, log.createDamageException());
-            });
+            /* onRead= */ read,
+            /* onDamaged= */ read);
+  }
+
+  /** A class is cheaper than capturing lambdas. See journal/request-path-cost.md. */
+  private final class StoredRowRead implements Consumer<RowPage>, Runnable {
+    private final Entry entry;
+    private final ReadBudget.StoreQueue queue;
+    private final ReadBudget.QueuedRead queuedRead;
+
+    StoredRowRead(Entry entry, ReadBudget.StoreQueue queue) {
+      this.entry = entry;
+      this.queue = queue;
+      queuedRead = queue.addRead(context.getNanoTime());
+    }
+
+    @Override
+    public void accept(RowPage page) {
+      queue.removeRead(queuedRead);
+      if (context.memory().canKeepStoredRow()) {
+        mergeStoredRow(entry, page.rows());
+        finishRead(entry, null);
+      } else {
+        finishRead(
+            entry,
+            new BatonException(
+                ErrorCode.OVERLOADED,
+                "server=%s holds too many rows of waiting updates"
+                    .formatted(context.self().name())));
+      }
+    }
+
+    /** Runs if the rows are damaged. */
+    @Override
+    public void run() {
+      queue.removeRead(queuedRead);
+      finishRead(entry, log.createDamageException());
+    }
   }
 
   /** The read may have seen indexed writes too. Of equal versions, the indexed one is the later. */
@@ -294,14 +321,22 @@ final class TailRows {
     }
   }
 
-  private void removeIfUnused(Entry entry) {
-    if (!closed
+  void removeIfUnused(Entry entry) {
+    if (isUnused(entry) && entry.table.entries.remove(entry.key, entry)) {
+      releaseStoredBytes(entry);
+    }
+  }
+
+  private boolean isUnused(Entry entry) {
+    return !closed
         && entry.pinCount == 0
         && entry.listeners == null
-        && entry.position <= log.getHead().position()
-        && entry.table.entries.remove(ByteBuffer.wrap(entry.key), entry)) {
-      addStoredBytes(-entry.storedBytes);
-    }
+        && entry.position <= log.getHead().position();
+  }
+
+  private void releaseStoredBytes(Entry entry) {
+    addStoredBytes(-entry.storedBytes);
+    entry.storedBytes = 0;
   }
 
   /** Stops indexing the tables without a recent look-up, and returns whether none is left. */

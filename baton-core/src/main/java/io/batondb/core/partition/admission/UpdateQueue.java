@@ -54,6 +54,9 @@ final class UpdateQueue {
     final List<TailRows.Entry> entries = new ArrayList<>(1);
     @Nullable BatonException failure;
 
+    /** The owner of {@link #entries}. */
+    @Nullable TailRows rows;
+
     QueuedWrite(HeldWrites.Write write) {
       this.write = write;
     }
@@ -109,6 +112,7 @@ final class UpdateQueue {
       }
     } catch (BatonException exception) {
       unpinRows(queued);
+      removeUnusedRows(queued);
       write.responder().fail(exception);
       return true;
     }
@@ -131,6 +135,7 @@ final class UpdateQueue {
     if (rows == null) {
       rows = new TailRows(context, log, tail);
     }
+    queued.rows = rows;
     for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); ) {
       queued.entries.add(rows.pinEntry(batch.tableId(), row.copyKey(), queued));
     }
@@ -144,6 +149,12 @@ final class UpdateQueue {
       Objects.requireNonNull(rows).unpinEntry(entry);
     }
     return currentRows;
+  }
+
+  private void removeUnusedRows(QueuedWrite queued) {
+    for (TailRows.Entry entry : queued.entries) {
+      Objects.requireNonNull(queued.rows).removeIfUnused(entry);
+    }
   }
 
   private void resumeWrites(ProducerId producer) {
@@ -160,6 +171,7 @@ final class UpdateQueue {
       } else {
         receiver.resumeWrite(queued.write, currentRows);
       }
+      removeUnusedRows(queued);
     }
   }
 

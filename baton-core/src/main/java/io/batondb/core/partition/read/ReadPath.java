@@ -148,14 +148,14 @@ public final class ReadPath {
     int keyspace = log.getKeyspaces().getLive();
     ReadBudget.StoreQueue queue = context.memory().getReads().getQueue(query.range());
     long startNanos = context.getNanoTime();
-    long readId = queue.addRead(startNanos);
+    ReadBudget.QueuedRead queuedRead = queue.addRead(startNanos);
     context
         .rowStore()
         .read(
             keyspace,
             query,
             page -> {
-              queue.removeRead(readId);
+              queue.removeRead(queuedRead);
               if (query.range().prefix() != null) {
                 context
                     .stageMetrics()
@@ -171,7 +171,7 @@ public final class ReadPath {
               }
             },
             () -> {
-              queue.removeRead(readId);
+              queue.removeRead(queuedRead);
               responder.fail(log.createDamageException());
             });
   }
