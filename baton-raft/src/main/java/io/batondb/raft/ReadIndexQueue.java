@@ -57,7 +57,9 @@ final class ReadIndexQueue {
     while (!batches.isEmpty() && batches.element().sequence() <= confirmedSequence) {
       List<LongConsumer> callbacks = batches.remove().callbacks();
       batchedReadCount -= callbacks.size();
-      callbacks.forEach(callback -> callback.accept(commitIndex));
+      for (LongConsumer callback : callbacks) {
+        callback.accept(commitIndex);
+      }
     }
   }
 

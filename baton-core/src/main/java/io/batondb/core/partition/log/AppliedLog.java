@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ public final class AppliedLog {
   private final ChangeRetention changeRetention;
   private final EntryDecoder decoder;
   private final PositionIndex positionIndex = new PositionIndex();
+  private final Consumer<List<LogEntry>> decodeEntries = this::decodeEntries;
+  private final Consumer<List<DecodedEntry>> applyEntries = this::applyEntries;
 
   /**
    * The end of the log at start-up, here or on the sender of a snapshot. The row store may have
@@ -69,6 +72,10 @@ public final class AppliedLog {
   private long checkpointedInstallCount;
   private long checkpointedDropCount;
   private boolean applyPending;
+
+  /** The {@link #installCount} at the start of the one read that is pending. */
+  private long readInstallCount;
+
   private boolean paused;
 
   private record MissedInstall(long index, LocalCommand command) {}
@@ -320,12 +327,8 @@ public final class AppliedLog {
     if (rowStore.isOverloaded() || !context.memory().tryStartApplyRead()) {
       context.scheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
     } else {
-      long expectedInstallCount = installCount;
-      raft.readEntries(
-          appliedIndex + 1,
-          raft.getCommitIndex(),
-          APPLY_BATCH_BYTES,
-          entries -> decodeAndApply(expectedInstallCount, entries));
+      readInstallCount = installCount;
+      raft.readEntries(appliedIndex + 1, raft.getCommitIndex(), APPLY_BATCH_BYTES, decodeEntries);
     }
   }
 
@@ -354,13 +357,8 @@ public final class AppliedLog {
     }
   }
 
-  private void decodeAndApply(long expectedInstallCount, List<LogEntry> entries) {
-    decoder.decodeEntries(
-        entries,
-        decoded -> {
-          context.memory().finishApplyRead();
-          applyEntries(expectedInstallCount, decoded);
-        });
+  private void decodeEntries(List<LogEntry> entries) {
+    decoder.decodeEntries(entries, applyEntries);
   }
 
   private void resumeApplying() {
@@ -368,15 +366,22 @@ public final class AppliedLog {
     applyCommitted();
   }
 
-  private void applyEntries(long expectedInstallCount, List<DecodedEntry> entries) {
+  private void applyEntries(List<DecodedEntry> entries) {
+    context.memory().finishApplyRead();
     // A read that has found a damaged entry returns none, and pauses this log.
-    if (installCount != expectedInstallCount || entries.isEmpty()) {
+    if (installCount != readInstallCount || entries.isEmpty()) {
       resumeApplying();
       return;
     }
-    List<RowBatch> rows = new ArrayList<>();
-    var allRecords = new ArrayList<StreamRecord>();
-    entries.forEach(decoded -> allRecords.addAll(decoded.records()));
+    var allRecords = new ArrayList<StreamRecord>(entries.size());
+    int batchCount = 0;
+    for (DecodedEntry decoded : entries) {
+      for (StreamRecord record : decoded.records()) {
+        allRecords.add(record);
+        batchCount += record.getBatches().size();
+      }
+    }
+    List<RowBatch> rows = new ArrayList<>(batchCount);
     state.getCursors().prefetchCursors(allRecords);
     boolean awaitsDisk = false;
     for (DecodedEntry decoded : entries) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Decodes committed entries into records and batches. A leader reuses the batches from which it has
@@ -63,7 +64,7 @@ public final class EntryDecoder {
       }
       decoded.add(new DecodedEntry(entry, records));
     }
-    codecPool.submit(byteCount, () -> decodeBatches(decoded), onDecoded);
+    codecPool.submit(byteCount, new DecodingTask(decoded), onDecoded);
   }
 
   private List<StreamRecord> takeRecords(LogEntry entry) {
@@ -76,11 +77,16 @@ public final class EntryDecoder {
     return parseRecords(entry);
   }
 
-  /** Runs on any thread. */
-  private static List<DecodedEntry> decodeBatches(List<DecodedEntry> entries) {
-    for (DecodedEntry entry : entries) {
-      entry.records().forEach(StreamRecord::getBatches);
+  /** Runs on any thread. A class is cheaper than a capturing lambda. */
+  private record DecodingTask(List<DecodedEntry> entries) implements Supplier<List<DecodedEntry>> {
+    @Override
+    public List<DecodedEntry> get() {
+      for (DecodedEntry entry : entries) {
+        for (StreamRecord record : entry.records()) {
+          record.getBatches();
+        }
+      }
+      return entries;
     }
-    return entries;
   }
 }

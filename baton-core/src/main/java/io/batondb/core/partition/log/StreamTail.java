@@ -14,7 +14,6 @@ import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.core.partition.stream.TableHorizon;
-import io.batondb.core.port.CodecPool;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ChunkDigests;
@@ -87,14 +86,22 @@ public final class StreamTail {
    */
   private record PendingSequence(long sequence, long position, long timeMillis, long digest) {}
 
-  private static final class ClosedRecord {
-    final Supplier<StreamRecord> encoder;
-    final int byteCount;
+  /** It is its own task and callback, which is cheaper than capturing lambdas. */
+  private final class ClosedRecord implements Supplier<StreamRecord>, Consumer<StreamRecord> {
+    final long recordTimeMillis = timeMillis;
+    final List<Batch> batches = openBatches;
+    final int byteCount = openBytes;
     @Nullable StreamRecord encoded;
 
-    ClosedRecord(long timeMillis, List<Batch> batches, int byteCount) {
-      encoder = () -> StreamRecord.encodeRows(timeMillis, batches);
-      this.byteCount = byteCount;
+    /** Runs on any thread. */
+    @Override
+    public StreamRecord get() {
+      return StreamRecord.encodeRows(recordTimeMillis, batches);
+    }
+
+    @Override
+    public void accept(StreamRecord result) {
+      onEncoded(this, result);
     }
   }
 
@@ -304,8 +311,7 @@ public final class StreamTail {
     if (openBytes >= MIN_UNDELAYED_RECORD_BYTES
         || (openBytes > 0 && uncommittedCount < MAX_UNCOMMITTED_SMALL_RECORDS)) {
       ClosedRecord record = closeRecord();
-      CodecPool codecPool = context.codecPool();
-      codecPool.submit(record.byteCount, record.encoder, encoded -> onEncoded(record, encoded));
+      context.codecPool().submit(record.byteCount, /* work= */ record, /* onResult= */ record);
     }
   }
 
@@ -331,9 +337,9 @@ public final class StreamTail {
   }
 
   private ClosedRecord closeRecord() {
-    closedRecords.add(new ClosedRecord(timeMillis, openBatches, openBytes));
+    closedRecords.add(new ClosedRecord());
     closedBytes += openBytes;
-    openBatches = new ArrayList<>();
+    openBatches = new ArrayList<>(2 * openBatches.size());
     openBytes = 0;
     return closedRecords.getLast();
   }
@@ -342,7 +348,7 @@ public final class StreamTail {
     ClosedRecord record = closedRecords.removeFirst();
     closedBytes -= record.byteCount;
     StreamRecord linked =
-        Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head);
+        Objects.requireNonNullElseGet(record.encoded, record).linkTo(head);
     proposeRecords(List.of(linked));
     log.getDecoder().addProposal(raft.getLastIndex(), term, linked);
   }

@@ -47,6 +47,10 @@ public final class Shard implements ReplicaHost {
   private final FeedService feeds;
   private final ReplicaDirectory directory;
   private List<Replica> unflushedReplicas = new ArrayList<>();
+
+  /** Is swapped with {@link #unflushedReplicas} in each flush, and is otherwise empty. */
+  private List<Replica> spareReplicas = new ArrayList<>();
+
   private final Runnable flushReplicas = this::flushReplicas;
   private final Runnable flushTask;
   private boolean flushScheduled;
@@ -287,11 +291,13 @@ public final class Shard implements ReplicaHost {
   private void flushReplicas() {
     flushScheduled = false;
     List<Replica> batch = unflushedReplicas;
-    unflushedReplicas = new ArrayList<>(batch.size());
+    unflushedReplicas = spareReplicas;
+    spareReplicas = batch;
     for (Replica replica : batch) {
       replica.flush();
       cacheGrowthBytes += replica.getTrimmer().takeCacheGrowth();
     }
+    batch.clear();
     // Large rows can fill a small heap between two runs of the maintenance.
     if (cacheGrowthBytes > Math.max(MIN_CACHE_GROWTH_BYTES, context.settings().cacheBytes() / 2)) {
       cacheGrowthBytes = 0;

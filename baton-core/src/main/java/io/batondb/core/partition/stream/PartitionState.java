@@ -273,10 +273,13 @@ public final class PartitionState {
       applyRepair(record.getRepairStep(), previous);
     }
 
-    record.forEachBatch((batch, position) -> {
-      cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
+    long epoch = record.getEpoch();
+    long position = record.getPreviousPosition() + 1;
+    for (Batch batch : record.getBatches()) {
+      cursors.advance(batch, epoch, position, head.timeMillis());
       applyRows(batch, position, rows);
-    });
+      position += batch.getPositionCount();
+    }
     if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
         != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
       cursors.removeExpired(head.timeMillis());

@@ -102,7 +102,9 @@ public final class StreamRecord {
     ByteBuf output =
         Unpooled.buffer(estimatedBytes)
             .writeBytes(encodeHeader(Type.ROWS, StreamHead.EMPTY, 0, timeMillis, positionCount, 0));
-    batches.forEach(batch -> BatchFormat.writeBatch(batch, timeMillis, output));
+    for (Batch batch : batches) {
+      BatchFormat.writeBatch(batch, timeMillis, output);
+    }
     byte[] compressed =
         RecordCompression.compressBody(output.array(), HEADER_BYTES, output.writerIndex());
     byte[] data = compressed == null ? ByteBufUtil.getBytes(output) : compressed;
