@@ -26,12 +26,19 @@ final class OwnerPacer implements Loop.Pacer {
 
   /**
    * The least interval while messages are frequent. Without it, an owner with spare time runs a
-   * round and an fsync for nearly every message. See journal/light-load.md.
+   * round and an fsync for nearly every message. See journal/interval-bounds.md.
    */
   private static final long FREQUENT_INPUT_INTERVAL_NANOS = Duration.ofMillis(4).toNanos();
 
   /** The rate from which that whole interval applies. None of it does at half of this rate. */
   private static final double FREQUENT_MESSAGES_PER_SECOND = 3000;
+
+  /**
+   * A round with this many messages for each server that it involves is not prolonged. Its fixed
+   * cost is then small, and a longer wait only slows callers with a limit on requests in flight.
+   * See journal/interval-bounds.md.
+   */
+  private static final int FULL_ROUND_MESSAGES_PER_SERVER = 128;
 
   /** A round costs each neighbor two messages, which the other machines pay for too. */
   private static final long INTERVAL_NANOS_PER_NEIGHBOR = Duration.ofMillis(1).toNanos();
@@ -138,7 +145,13 @@ final class OwnerPacer implements Loop.Pacer {
       return 0;
     }
     return Math.max(
-        (long) (Math.pow(Math.min(1, busyShare / MAX_BUSY_SHARE), 3) * MAX_INTERVAL_NANOS),
+        (long)
+            Math.min(
+                Math.pow(Math.min(1, busyShare / MAX_BUSY_SHARE), 3) * MAX_INTERVAL_NANOS,
+                1e9
+                    * FULL_ROUND_MESSAGES_PER_SERVER
+                    * (neighborCount + 1)
+                    / Math.max(1, messageRate)),
         urgency == Urgency.CRITICAL ? MIN_CRITICAL_INTERVAL_NANOS : computeNeighborIntervalNanos());
   }
 

@@ -38,6 +38,18 @@ class OwnerPacerTest {
   }
 
   @Test
+  void fullRoundsAreProlongedOnlyWithManyNeighbors() {
+    messagesPerMillisecond = 64;
+    pacer.setNeighborCount(2);
+    assertThat(measureMeanInterval(0, 0.8, OwnerPacerTest::getConstantRate))
+        .isBetween(5 * MILLISECOND, 7 * MILLISECOND);
+
+    pacer.setNeighborCount(12);
+    assertThat(measureMeanInterval(0, 0.8, OwnerPacerTest::getConstantRate))
+        .isGreaterThan(22 * MILLISECOND);
+  }
+
+  @Test
   void manyNeighborsLengthenTheIntervalOfABusyOwnerButNotInAPause() {
     pacer.setNeighborCount(12);
     assertThat(measureMeanInterval(0, 0.05, OwnerPacerTest::getConstantRate)).isZero();

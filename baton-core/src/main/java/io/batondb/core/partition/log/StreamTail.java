@@ -347,8 +347,7 @@ public final class StreamTail {
   private void proposeOldestClosed() {
     ClosedRecord record = closedRecords.removeFirst();
     closedBytes -= record.byteCount;
-    StreamRecord linked =
-        Objects.requireNonNullElseGet(record.encoded, record).linkTo(head);
+    StreamRecord linked = Objects.requireNonNullElseGet(record.encoded, record).linkTo(head);
     proposeRecords(List.of(linked));
     log.getDecoder().addProposal(raft.getLastIndex(), term, linked);
   }
