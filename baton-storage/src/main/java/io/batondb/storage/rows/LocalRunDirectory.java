@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -122,6 +123,18 @@ final class LocalRunDirectory implements RunDirectory {
         byteCount = directIo.readBytes(path, target, position);
       }
       read(target, position);
+    }
+
+    /** The mapping is never accessed, so it takes no page fault. */
+    @Override
+    public boolean isCached(long offset, long length) {
+      try (Arena arena = Arena.ofConfined()) {
+        // A mapping beyond the end would extend the file.
+        return offset + length <= channel.size()
+            && channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena).isLoaded();
+      } catch (IOException | UnsupportedOperationException _) {
+        return false;
+      }
     }
 
     @Override

@@ -22,6 +22,11 @@ interface RunDirectory extends Closeable {
       read(target, offset);
     }
 
+    /** Returns true only if the page cache has all {@code length} bytes at {@code offset}. */
+    default boolean isCached(long offset, long length) {
+      return false;
+    }
+
     /** May start to read {@code length} bytes at {@code offset} into memory. It does not wait. */
     default void prefetch(long offset, int length) {}
 

@@ -79,6 +79,11 @@ final class RunFile {
     }
   }
 
+  /** See {@link RunDirectory.OpenFile#isCached}. */
+  boolean isCached(long offset, long length) {
+    return contents != null && contents.isCached(offset, length);
+  }
+
   DamagedRunException createDamageException(long offset, String reason, @Nullable Throwable cause) {
     damaged = true;
     return new DamagedRunException(getName(), offset, reason, cause);

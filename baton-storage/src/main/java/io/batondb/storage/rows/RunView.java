@@ -19,6 +19,9 @@ record RunView(
     IndexCache cache,
     boolean hasRangeDeletes,
     boolean uncached) {
+  /** A larger run could be evicted during its merge, which would start the kernel's read-ahead. */
+  private static final long MAX_CACHED_INPUT_BYTES = 4 << 20;
+
   /**
    * What a cursor may omit, and how it reads.
    *
@@ -62,12 +65,16 @@ record RunView(
    * scan without the page cache saves a disk read for each index page that is cached already.
    */
   RunCursor openScan(Run run, KeyInterval interval) {
+    boolean direct = uncached && !run.isPacked() && !isStillCached(run, interval);
     return new RunCursor(
-        run,
-        packedTableId,
-        interval,
-        run.isPacked() || uncached ? cache : null,
-        uncached && !run.isPacked());
+        run, packedTableId, interval, run.isPacked() || direct ? cache : null, direct);
+  }
+
+  /** Returns whether a merge finds all of a recently flushed run in the page cache. */
+  private static boolean isStillCached(Run run, KeyInterval interval) {
+    return interval.equals(KeyInterval.ALL)
+        && run.getSizeBytes() <= MAX_CACHED_INPUT_BYTES
+        && run.getFile().isCached(run.getFileOffset(), run.getSizeBytes());
   }
 
   /** Deletes the files that nothing else refers to, so it blocks. */

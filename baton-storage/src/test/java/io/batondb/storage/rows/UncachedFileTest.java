@@ -70,6 +70,19 @@ final class UncachedFileTest {
   }
 
   @Test
+  void rangeBeyondTheEndIsNotCachedAndDoesNotExtendTheFile() throws IOException {
+    byte[] data = createBytes(10_000);
+    try (var directory = new LocalRunDirectory(path);
+        RunDirectory.OpenFile file = directory.createFile(NAME)) {
+      file.write(ByteBuffer.wrap(data), 0);
+
+      assertThat(file.isCached(5, data.length - 5)).isTrue();
+      assertThat(file.isCached(5, data.length)).isFalse();
+    }
+    assertThat(path.resolve(NAME)).hasBinaryContent(data);
+  }
+
+  @Test
   void fileThatCannotBeOpenedAgainIsUsedThroughItsDescriptor() throws IOException {
     byte[] data = createBytes(300_000);
     try (var directory = new LocalRunDirectory(path);
