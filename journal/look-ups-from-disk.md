@@ -7,7 +7,7 @@ and index pages loaded only on demand, so a restarted server and a Standby were 
 
 ## Method
 
-`benchmarks/large-server` filled one server to 50 GB in 33 minutes, with a heap of 1 GiB and memory for 2.5 GB. [Sizing](../docs/sizing.md#one-server-with-20-times-its-memory) has the setup, and later figures.
+`benchmarks/large-server` filled one server to 50 GB in 33 minutes, with a heap of 1 GiB and memory for 2.5 GB. [Another entry](sizing-runs.md#one-server-with-20-times-its-memory) has the setup, and later figures.
 No cgroup was ours to use, so the script evicts the server's files when resident and cached bytes approach the limit. Their highest sum was 2.37 GB. I took that to be stricter than a real limit, which keeps
 recently used pages, but [it is not](#under-a-real-limit). The machine's load average was 65 to 140, and the server shared three cores with its client, so CPU times and counts are more reliable than latencies.
 

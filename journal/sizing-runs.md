@@ -1,11 +1,11 @@
 # Earlier runs on separate machines
 
-These runs were the basis of [sizing](../docs/sizing.md), which has their method and what still follows from them. They are of builds up to 39e52b9.
+These runs were the basis of [sizing](../docs/sizing.md), and the [last section](#runs-with-gateways-and-the-store-of-runs) has their method. The others are of builds up to 39e52b9.
 Each figure is from one run unless stated, and a section has TLS only if it says so. Every acknowledged write was checked: none was lost outside a loss report, and no read was wrong.
 
 ## One slice of the full load
 
-3 + 3 servers of 8 cores with 64 partitions carry the same load per server as the [40 + 40 servers](../docs/sizing.md#40--40-servers-and-4000-clients):
+3 + 3 servers of 8 cores with 64 partitions carry the same load per server as the [40 + 40 servers](#40--40-servers-and-4000-clients):
 45,000 single-row writes, 15,000 bulk rows, 7,500 inbound rows and 4,500 look-ups per second. The servers have default settings and TLS.
 Each run starts a new pair, and warms up for 35 to 50 s. The clients run on four machines of 4 cores in east, 500 to a thread.
 Requests that share a client also share packets, so use one client per process in an application.
@@ -156,3 +156,86 @@ Six switchovers each, under 10,000 writes/s from 100 clients, on warm servers:
 The mean wait at 80 servers is 1.31 times that at 3, and the worst 1.40 times; the target is 1.5. On 80 servers whose code was not yet
 compiled, the first wait was 837 ms. In the simulator, which has no CPU cost, a switchover refuses
 writes for 113-117 ms with 3 servers per cluster and 16 partitions, and for 119-123 ms with 200 and 4,096.
+
+## Runs with gateways and the store of runs
+
+These are of builds up to 44710f27.
+
+Unless a section names another program, runs use [`baton bench`](../docs/benchmark.md) with rows of 200 bytes, default settings, TLS and 70 ms between sites. Every answer is checked.
+The machines are AMD EPYC virtual machines on shared hosts, which withhold cores at times, and whose speeds differ by up to a factor of two.
+
+### 40 + 40 servers and 4,000 clients
+
+The servers have 6 cores, 1,024 partitions, default settings and TLS. The role store spans three sites, and a third cluster of 4 servers feeds the
+inbound link. The clients run on 40 machines in east. The full load is 600,000 single-row writes, 200,000 bulk rows, 100,000
+inbound rows and 60,000 look-ups per second.
+
+One run each, with [`benchmarks/full-size`](../docs/benchmark.md#full-size). The hosts withheld 0.3 to 0.5 of the median server's cores, and over 1.5 from a tenth of the servers.
+The servers had a few GB of rows at most. No write failed or was lost.
+
+| | writes/s | bulk rows/s | write p50 | p99 | longest wait | packets/s per Active server | server CPU per row |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the full load, 25 s, from 39 of 40 client machines | 585,000 | 205,000 | 63 ms | 206 ms | 1.1 s | 33,500 | 89 µs |
+| a bare program with the same request path, without TLS or disks | 660,000 | | 47 ms | 202 ms | 2.5 s | | |
+| the full load, 100 s, with the faults below | 600,000 | 200,000 | 64 ms | 172 ms | 1.8 s | 34,000 | |
+| twice the load, 60 s | 1,200,000 | 405,000 | 77 ms | 235 ms | 1.6 s | 35,100 | 50 µs |
+
+| longest write wait | all client machines | the median one |
+| --- | --- | --- |
+| ten switchovers: median, worst | 588, 2,205 ms | 419, 547 ms |
+| one Active server is killed; paused; cut off | 730; 692; 844 ms | 684; 582; 811 ms |
+
+One client machine got a third of its CPU time. Without it, the switchovers' figures are 509 and 591 ms. While west is Active, a write includes the 70 ms between the sites.
+The journal has [each phase beside its limit](full-size-way-back.md), and [an earlier build](full-size-shedding.md) at four times the load and for ten minutes with expiring rows.
+
+### Packets and cluster size
+
+Without [gateways](../docs/internals/gateways.md), packets limit a large cluster before its CPU does. Each connection then carries fewer requests as servers are added, so a write took 1.5, 2.2 and 3.5 client packets with 3, 10 and 40 servers.
+Requests that share a client share packets, so use one client per process. Raft's cost does not grow: a server has about 12 neighbors at most.
+
+The test machines' network is a user-space tunnel. It saturates at 85,000 packets/s with 40 peers, and at 134,000 with three, so their latencies include its queues.
+To separate it from BatonDB, run the [echo control](../docs/benchmark.md#echo-control) beside a benchmark, or one *slice*: 3 + 3 servers with 64 partitions and 3/40 of the full load.
+The [journal](#one-slice-of-the-full-load) has earlier builds' slices, faults, overload and switchovers at several sizes, with their targets.
+
+A server also needs about 45 threads, and a file descriptor for each client and each run file.
+
+### One server with 20 times its memory
+
+`benchmarks/large-server` fills one real server with 64 partitions, a heap of 1 GiB and 2.5 GB of memory. A parcel's 8 scans span 70% of the rows, and 10% of the look-ups are of unknown parcels.
+Each run starts after SIGKILL with no cached file, and has 1,500 look-ups/s, 67,500 written rows/s, and the merges of a complete window. The server and its clients share 8 cores.
+
+| | 48-51 GB, an emulated limit, three runs | 17 GB, a cgroup, one run | target |
+| --- | --- | --- | --- |
+| look-up p50 | 2.0, 1.7, 2.9 ms | 1.9 ms | |
+| look-up p99 | 6.4, 5.7, 9.7 ms | 20 ms | 10 ms: **not met** with the cgroup |
+| p99 of one read of the disk, meanwhile | not measured | 7.8 ms | |
+| CPU of a look-up in the row store | 306-369 µs | 249 µs | 600 µs |
+| its disk reads, of 6.3 KB each | 4.6-4.7 | 3.6 | one per window that has the parcel |
+| from the start until ready | 3.9-4.1 s | 3.2 s | 10 s |
+| CPU per row while filling: flush; compaction; the rest of the server | 1.1; 3.0; 2.2 µs | 0.9; 2.4; 2.3 µs | compaction 5 µs |
+| bytes on disk per row | 122-130 | 136 | |
+
+The emulation evicts all of the server's files from the page cache whenever they and its resident memory approach the limit. Unlike a cgroup, it never makes a thread reclaim memory.
+The cgroup's machine had too small a disk for 50 GB, and its host withheld a core. Both fills took minutes, so they had three to five windows instead of nine, and fewer merges per window than a real one.
+
+On that kind of machine and without writes, the look-up threads spent 213 µs on a cached parcel, 306 on one from the disk, and 115 on an unknown one. **The targets of 200 and 50 µs are not met** there, although the model below meets them on average.
+A start loads 0.35 GB of indexes for 50 GB in 9,000 reads, with 1 s of CPU.
+
+The scrubber's period is from `RunScrubberTest`, which runs it in simulated time: it reads each run within its life, or within a week. No real server has run for that long.
+
+### The row store at full size
+
+`benchmarks/scale-model DIR -DreplicaCount=2 -DrowsPerSecond=85000` drives the row store alone, in the steady state of a server with 11 billion rows. Each replica has 1/25 of its rows and memory,
+and so its real number of flushes and runs. A parcel's 8 scans span 70% of the time to live. One run on a busy AMD EPYC virtual machine, without syncs; the ranges are of five moments:
+
+| | measured |
+| --- | --- |
+| CPU per history look-up, at 1,500/s: cached; from the disk; unknown parcel | 141-185; 309-580; 39-52 µs |
+| its disk reads | about 7, one per window that has the parcel; 40-45 KiB |
+| CPU per row and replica: flush; compaction; sampling | 2.0; 6.1, or 4.7 if its reads use the page cache; 0.4 µs |
+| bytes written per row: flush; compaction | 176; 397 |
+| bytes on disk per live row | 120-127 |
+| reading a replica from the disk, row by row | 710,000 rows/s |
+| opening the store from the disk | 28 ms; it reads no index |
+
+The model's indexes fit into the processor's cache, so a look-up at full size has more cache misses. **Its compaction misses the target of 5 µs**: it reads all inputs from the disk, as that of any store beyond its memory does.

@@ -4,7 +4,7 @@ This is the table from before gateways. [The later one](full-size-gateways.md) h
 
 **The job.** Commit `8c46db7` on 131 virtual machines: 40 + 40 servers of 6 cores with 1,024 partitions, a third cluster of 4, three role store members,
 4,000 clients on 40 machines of 4 cores, and 4 machines for loads and the link. TLS, default settings, 70 ms between sites. The full load is 600,000 single-row writes,
-200,000 bulk rows, 100,000 inbound rows and 60,000 look-ups a second; [sizing](../docs/sizing.md#40--40-servers-and-4000-clients) has the commands.
+200,000 bulk rows, 100,000 inbound rows and 60,000 look-ups a second; [sizing](sizing-runs.md#40--40-servers-and-4000-clients) has the commands.
 **The load and the machine count are full size. The data is not:** each run began with empty tables, and the largest wrote 178 million rows, about 36 GB of the 30 TB.
 
 Each kind of run ran once: 60 s without role changes, and 200 s with a switchover every 20 s. Of its ten switchovers, one did not start, and one
