@@ -159,5 +159,7 @@ final class StoreDriver implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+    // The value refers to the store, which the test's thread would otherwise keep for all seeds.
+    taskSink.remove();
   }
 }
