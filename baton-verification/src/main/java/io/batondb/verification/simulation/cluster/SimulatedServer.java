@@ -370,10 +370,12 @@ public final class SimulatedServer {
       return true;
     }
     PairView view = findView();
-    if (!(exception instanceof BatonException) || view == null) {
+    // Without the role store, a process asks its witnesses before it has a view.
+    if (!(exception instanceof BatonException)
+        || (view == null && !(exception instanceof DuplicateServerException))) {
       return false;
     }
-    if (view.topology().findServer(info.id()) != null) {
+    if (view == null || view.topology().findServer(info.id()) != null) {
       if (!pair.getLogs().isMisconfigured(this)
           && !pair.isDuplicate(this)
           && !isSupersededBeforeRegistration(exception)) {
