@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# Usage: [TLS=on] run-round.sh batondb[-cql]|cassandra|postgresql[-pipeline|-pooler|-switchover]
+# Usage: [TLS=on] run-round.sh batondb[-cql|-switchover]|cassandra|postgresql[-pipeline|-pooler|-switchover]
 # Starts six replicas of one system, measures writes, look-ups and bulk load, and stops them. The servers and the
 # client share the cores in CPU_LIST (default 0-15). The data and logs of a failed round stay in WORK_DIRECTORY.
 source "$(dirname "$0")/common.sh"
 
 SYSTEM=${1:-}
-[[ $SYSTEM =~ ^(batondb(-cql)?|cassandra|postgresql(-pipeline|-pooler|-switchover)?)$ ]] ||
-  { echo "system=$SYSTEM must be batondb[-cql], cassandra or postgresql[-pipeline|-pooler|-switchover]" >&2; exit 2; }
+[[ $SYSTEM =~ ^(batondb(-cql|-switchover)?|cassandra|postgresql(-pipeline|-pooler|-switchover)?)$ ]] ||
+  { echo "system=$SYSTEM must be batondb[-cql|-switchover], cassandra or postgresql[-pipeline|-pooler|-switchover]" >&2; exit 2; }
 taskset --cpu-list --pid "${CPU_LIST:-0-15}" $$ >/dev/null
 DATA_DIRECTORY=$(mktemp --directory "$WORK_DIRECTORY/$SYSTEM-round.XXXXXX")
 cd "$DATA_DIRECTORY"

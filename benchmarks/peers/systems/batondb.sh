@@ -9,7 +9,9 @@ start_servers() { "$BATON" local up --base-port 26100 "${TLS_OPTIONS[@]}" "${UP_
 stop_servers() { "$BATON" local down >down.log; }
 
 # run_bench LABEL OPTION...: prints the report of "baton bench" in the driver's format.
+# WORKLOAD_PATTERN selects the labels to run.
 run_bench() {
+  [[ $1 =~ ${WORKLOAD_PATTERN:-.} ]] || return 0
   BATON_JAVA_OPTIONS=$GENERATOR_OPTIONS "$BATON" bench --json "${@:2}" 2>>bench.log | jq --raw-output --arg label_text "$1" '
     def format_decimal: if . == null then "-" else . * 10 | round / 10 end;
     (if .readRate > 0 then .readLatencyMillis elif .clientRate > 0 then .writeLatencyMillis else {} end) as $latency
@@ -23,7 +25,9 @@ run_bench() {
 # 256 and 64 clients match PostgreSQL's connections. 4 clients, one per generator thread, resemble Cassandra's session.
 run_workloads() {
   run_bench write/256-clients/8192 --rate max --concurrency 8192 --clients 256 --warmup 20s --duration 8s
-  run_bench write/4000-clients/8192 --rate max --concurrency 8192 --clients 4000 --warmup 6s --duration 6s
+  # With a packet for each request, the default of four generator threads would be the limit.
+  run_bench write/4000-clients/8192 --rate max --concurrency 8192 --clients 4000 --threads 8 --warmup 8s --duration 6s
+  run_bench write/4000-clients/32768 --rate max --concurrency 32768 --clients 4000 --threads 8 --warmup 8s --duration 6s
   run_bench read/4-clients/512 --read-rate max --concurrency 512 --clients 4 --warmup 8s --duration 4s
   run_bench read/4-clients/2048 --read-rate max --concurrency 2048 --clients 4 --warmup 2s --duration 4s
   # A generator thread checks about 50,000 look-ups a second, so the servers' limit needs more of them.
