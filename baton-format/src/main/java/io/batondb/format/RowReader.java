@@ -46,7 +46,7 @@ public final class RowReader {
 
   /** Returns {@code input}, decompressed if it is gzip. Closing the result closes {@code input}. */
   public static InputStream decompress(InputStream input) throws IOException {
-    var buffered = new BufferedInputStream(input, BUFFER_BYTES);
+    var buffered = new BufferedInputStream(input);
     return peekMagic(buffered) == GZIP_MAGIC
         ? new StrictGzipInputStream(buffered, BUFFER_BYTES)
         : buffered;

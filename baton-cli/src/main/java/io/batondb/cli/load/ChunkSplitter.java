@@ -99,7 +99,7 @@ final class ChunkSplitter implements AutoCloseable {
   private List<InputRecord> readRecords(RowReader rowReader) {
     int maxRecordCount =
         Math.clamp(recordCount / GROWTH_DIVISOR, MIN_RECORD_COUNT, MAX_RECORD_COUNT);
-    List<InputRecord> records = new ArrayList<>(maxRecordCount);
+    List<InputRecord> records = new ArrayList<>();
     int characterCount = 0;
     while (records.size() < maxRecordCount && characterCount < MAX_CHARACTER_COUNT) {
       InputRecord record = rowReader.readRecord();

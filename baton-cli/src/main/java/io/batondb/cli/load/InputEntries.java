@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * archive. Not thread-safe.
  */
 final class InputEntries implements Closeable {
-  private static final int BUFFER_BYTES = 1 << 16;
+  /** Each file allocates it, and the larger reads of a {@link RowReader} bypass it. */
+  private static final int BUFFER_BYTES = 1 << 13;
 
   /** A tar header, which is the longest signature. */
   private static final int SIGNATURE_BYTES = 512;
