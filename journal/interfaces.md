@@ -78,3 +78,23 @@ Three runs each, at a load average of about 18:
 | HTTP, one key in pages of 100 | 1,219 | 894-1,242 | 41,028 |
 | HTTP, the same in reverse | 820 | 747-826 | 60,978 |
 | server start until ready, with all these rows | 3,304 | 3,248-3,450 |  |
+
+## Inputs that nothing was tuned to
+
+`benchmarks/interfaces` now covers the Java client and CQL, with 200 columns, rows of 900 KB, keys of 900 bytes, one large key, and `IN` with 5,000 values. Further loads ran once each, with 200,000 rows unless stated.
+All this ran on five cores at a load average of 80 to 130, so only factors of two mean anything.
+
+| `load` | s | CPU s |
+| --- | --- | --- |
+| one plain file; the same from a pipe | 2.9; 2.8 | 4.4; 4.8 |
+| one key in descending order; one row, 200,000 times | 2.7; 2.2 | 4.3; 4.0 |
+| quoted fields with line breaks; 40% rejected rows | 2.5; 2.9 | 4.2; 6.7 |
+| UUIDs, blobs and a custom time format | 3.7 | 9.4 |
+| 10,000 rows of 200 columns | 2.8 | 5.4 |
+| **2,000 files of 100 rows** | **6.1** | **10.0** |
+
+- **Many small files are the worst gap, and it mostly remains.** A chunk never spans files, and 32 are in flight, each for two commits. That gave about 600 chunks a second.
+  Smaller buffers for each file took the CPU from 9.2, 9.7 and 11.2 s to 9.0, 9.4 and 9.8, in alternating runs. Chunks that span files would remove the gap, but a load that was begun by an earlier release could not be resumed.
+  That needs the rule's version in the load's record.
+- A load of two rows takes 1.9 s against 0.8 for `put`. The difference is the role store's two commits and the wait for the Standby, which the load promises.
+- `putAll` of 40 rows of 900 KB first looked slow, at 2.3 s. That was the machine: repeats took 0.7 to 2.5 s, and the profile has only copies and the check of UTF-8.

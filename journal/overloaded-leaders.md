@@ -21,12 +21,12 @@ The queues in the gateways were not measured at full size. The model below shows
 | The gateway refuses a write that has waited for a credit | Not built. By calculation, the retries of 100 such partitions would add two thirds to a client's requests, on gateway threads that already use 0.7 cores. |
 | More credits | They only postpone it, and lengthen the recovery. |
 
-`benchmarks/GatewayModel.java` was changed to offer 60,000 writes/s to leaders that answer after 60 ms. Four of the 40 then take only half of their share, so 57,000 is the limit. One run each, on a busy machine:
+`benchmarks/GatewayModel.java` was changed to offer 60,000 writes/s to leaders that answer after 60 ms. Four of the 40 then take only half of their share, so 57,000 is the limit. One run each, on a quiet machine; a pair on a busy one was alike:
 
 | seconds after the four became slow | 0-3 | 3-6 | 6-9 | 9-12 | 12-15 | 15-18 | 18-21 |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| before: thousand writes/s; p50 in ms | 57; 93 | 57; 93 | 55; 95 | 53; 460 | 39; 844 | 68; 946 | 38; 771 |
-| after | 57; 94 | 57; 92 | 57; 93 | 57; 93 | 57; 93 | 57; 93 | 55; 99 |
+| before: thousand writes/s; p50 in ms | 57; 103 | 56; 122 | 58; 102 | 52; 101 | 42; 980 | 63; 703 | 32; 477 |
+| after | 57; 91 | 57; 91 | 57; 91 | 57; 91 | 57; 91 | 57; 92 | 57; 94 |
 
 ## What remains
 

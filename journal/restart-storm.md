@@ -62,10 +62,40 @@ No write failed in these runs. **The target of 8 s is missed.** The third run fo
 | Session tickets that survive a restart | They would flatter the benchmark. An application's connection is usually older than a ticket's lifetime. |
 | X25519 without ML-KEM | About a fifth of the handshake's computation, for the protection of recorded traffic. The signatures are ECDSA already. |
 
+## The backlog, oldest first
+
+The slice ran on one quiet machine of 32 cores, with TLS and the class archive. Each Active server had six cores of its own, and the generator of the 4,000 clients had eight. No write failed or was lost.
+
+| design | longest wait, s | |
+| --- | --- | --- |
+| `44710f27` | 11.2; 10.3 | |
+| The JDK's AOT cache with method profiles, trained on this very restart | 10.9; 9.9 | **It lost.** The servers listened after 2.8 to 2.9 s, as with the archive, and C2 was as busy. |
+| Only the C1 compiler | 8.5 | A bound on what a cheaper warm-up can gain. It cannot be the default, and a JVM cannot turn C2 on later. |
+| **`BacklogRamp`, and subscriptions that wait for the leaders' replay** | 9.3; 9.6 | In a later series, and not separated from each other. |
+
+The first three rows alternated. The AOT runs needed only `-XX:AOTCacheOutput` and `-XX:AOTCache` in `BATON_JAVA_OPTIONS`.
+
+Each client used to send its 90 or so waiting writes at once, so the last client's oldest write queued behind the newest writes of all others. After an outage of a whole cluster, each connection now starts with its four oldest,
+and adds one for each acknowledgement. The slowest writes then spent 0.4 to 0.8 s in the sockets, instead of 0.7 to 2.4. A wrong guess was that the preferred leaders wait for an election timeout after a crash; their campaign is only deferred.
+
 ## What stands in the way
 
-1. **6.3 to 6.9 s pass before the first election:** 1 s of waiting, 2 to 4 for the JVM and the log's recovery, 0.6 for the role store, and 2 to 3 for the disk check and the elections, all in cold code.
-2. **The backlog then takes 5 to 6 s.** The slowest writes spent 2.5 to 5.3 s in the sockets, while cold servers replayed their logs and read 300,000 requests. Clients could send their oldest writes first, with a small window.
+**The target of 8 s is missed by about 1.5.** These are the two runs with the ramp. CPU is in cores of one server's six, from the threads' counters.
+
+| seconds after the kill | phase | CPU | limit |
+| --- | --- | --- | --- |
+| 0 to 1 | the scenario's wait | | 1 |
+| to 2.7-3.0 | The launcher and the JVM start. Of the main thread, 22% resolves classes, 22% sets up TLS, 17% recovers the log and 12% is picocli. | main thread 0.6-0.9, compilers 1-2.3 | about 0.5, by estimate |
+| to 3.2-3.6 | the role store's session and documents | | 0.2: three round trips |
+| to 5.0-5.6 | The disk check, its commits, and the elections. The 4,000 handshakes run meanwhile. | handshakes 2, compilers 2.2-2.5, owner 0.3-0.7; the generator uses all its 8 | 0.4 |
+| to about 6.5-7.5 | the replay of 1.5 million rows | owner 0.7-0.9, compilers 2.3 | 0.5, in warm code |
+| to 9.3-9.6 | 4,000 subscriptions, about 12,000 look-ups and the first 16,000 writes | owner 0.9, compilers 2 | 0.5, in warm code |
+
+Every phase runs in cold code, and C2 takes two of the six cores throughout. No single part is over a quarter of the time. What could close the gap:
+
+- Replay the log up to a stored commit index during the disk check and the elections, for up to 1.5 s. It changes the recovery of Raft, so it was not tried this late.
+- Put the waiting look-ups in the ramp too. They now precede the oldest writes.
+- Set up TLS beside the class resolution, for about 0.2 s. Two threads that initialize classes can deadlock.
 
 Clients with certificates of their own also cost a signature check each, which the JDK caches for a shared one. That was not measured.
 
@@ -84,3 +114,15 @@ carry about 220,000 rows/s at best. The target needs more requests in flight per
 
 The servers save nothing, and a closed loop pays for the batches' delay with its rate.
 
+
+### The profile
+
+With 1,000 clients, 2,000 in flight and TLS, on five busy cores:
+
+| thread | system calls | TLS | the rest |
+| --- | --- | --- | --- |
+| a client's loop | 29% | about 16% | The library's own path is about 25%, and no method of it has over 2.3%. |
+| a server's I/O loop, which takes more than its owner | 42% | about 25% | Netty's pipeline, the codec, and LZ4 for the stream |
+| the owner | 9% | 4% | Applying is 23%, and admission 5%. No method has over 3%. |
+
+So there is no large cost left but the packet of each request. The comparison's generator had only four threads, which at 30 to 40 µs a row cannot exceed about 130,000 rows/s. It now has eight.
