@@ -336,13 +336,19 @@ final class RowStoreFaultTest {
     log.subList(logLength, log.size()).forEach(operation -> operation.accept(driver.getStore()));
   }
 
-  /** Each read has the right rows, or reports damage. */
+  private List<Integer> listDamagedKeyspaces() {
+    return IntStream.range(0, KEYSPACE_COUNT).filter(driver.getStore()::isDamaged).boxed().toList();
+  }
+
+  /** Each read has the right rows, or reports damage. A restart forgets no damage. */
   private void flipBitsAndRead() throws IOException {
     try {
       for (int flipCount = 0; flipCount < 6; flipCount++) {
+        List<Integer> damagedKeyspaces = listDamagedKeyspaces();
         driver.close();
         disk.flipBit(random);
         reopenStore();
+        assertThat(listDamagedKeyspaces()).as("after a restart").containsAll(damagedKeyspaces);
         for (int count = 0; count < 20; count++) {
           checkRows(count % KEYSPACE_COUNT, createQuery());
         }
