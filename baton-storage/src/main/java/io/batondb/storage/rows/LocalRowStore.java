@@ -200,7 +200,7 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
   @Override
   public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
     Shared<Segment> segment = catalog.getSegments(keyspace).get(query.tableId());
-    if (segment == null || isKnownToBeEmpty(segment.get(), query)) {
+    if (segment == null) {
       returnEmptyPage(onRead);
     } else if (query.range().prefix() != null && !query.includeTombstones()) {
       planner.submitLookup(new LookupPlanner.Lookup(segment, query, onRead, onDamaged));
@@ -214,24 +214,6 @@ public final class LocalRowStore implements RowStore, AutoCloseable {
               onRead,
               onDamaged));
     }
-  }
-
-  /** Probes the filters on the owner thread, which saves an absent key both hand-offs. */
-  private boolean isKnownToBeEmpty(Segment segment, RowQuery query) {
-    RunView view = engine.getView(segment.getId()).get();
-    if (query.range().prefix() == null
-        || view.hasRangeDeletes()
-        || engine.getDamagedSegments().contains(segment.getId())) {
-      return false;
-    }
-    KeyInterval interval = KeyInterval.from(query.range());
-    for (Run run : view.runs()) {
-      if (!run.isKnownToLack(interval, view.cache())) {
-        return false;
-      }
-    }
-    return segment.getBuffers().stream()
-        .allMatch(buffer -> buffer.get().isKnownToLack(interval.getHash()));
   }
 
   @Override

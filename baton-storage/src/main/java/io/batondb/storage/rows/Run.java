@@ -2,7 +2,6 @@ package io.batondb.storage.rows;
 
 import io.batondb.storage.rows.IndexCache.ProbeResult;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -176,17 +175,6 @@ final class Run {
             table.getFilterLineCount(page),
             interval.getHash(),
             descriptor.id());
-  }
-
-  /** Returns true only if the run has no key in {@code interval}. It reads no file. */
-  boolean isKnownToLack(KeyInterval interval, IndexCache cache) {
-    try {
-      return pageTable != null
-          && !isPacked()
-          && probeCachedFilter(interval, cache) == ProbeResult.ABSENT;
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   /** Starts the read of the page that {@link #mayContain} needs. */

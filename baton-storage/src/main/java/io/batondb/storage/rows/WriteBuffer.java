@@ -77,12 +77,6 @@ final class WriteBuffer {
     }
   }
 
-  /** Returns true only if no mutation has {@code hash}, and none is a range delete. */
-  boolean isKnownToLack(long hash) {
-    int[] rows = arena.hasRangeDeletes() ? null : index.findRows(hash, 0, MAX_UNSORTED_LOOKUP_ROWS);
-    return rows != null && rows.length == 0;
-  }
-
   synchronized SortedRows sortAllRows() {
     SortedPrefix prefix = sortedPrefix;
     int rowCount = arena.getRowCount();
