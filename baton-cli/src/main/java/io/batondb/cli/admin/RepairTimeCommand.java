@@ -45,7 +45,7 @@ public final class RepairTimeCommand implements Subcommand {
   public Integer call() throws InterruptedException {
     try (var session = new PairSession(config.readConfig(), PairSession.DEFAULT_TIMEOUT)) {
       PairStatus status = session.getStatus();
-      output.printHeading("Pair: " + status.pairName());
+      output.printHeading("Pair " + status.pairName());
       List<Problem> problems =
           status.problems().stream()
               .filter(problem -> problem.kind() == Problem.Kind.FUTURE_STREAM_TIME)
