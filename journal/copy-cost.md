@@ -113,3 +113,7 @@ It now also watches the row store's look-ups. Its constants stay: it slowed the 
 - A rebuild with three zones makes 16 further moves, and has only 12 senders. The planner could gain more there than the transfer.
 - A listing waits for a flush of the whole write buffer: a median of 0.1 to 1.8 s, and up to 6.
 - The rejoining cluster moves no replica, and the Active changes no grantor, until a rejoin ends.
+
+## The second question for separate machines
+
+Is the rate set by the link, or by a throttle that takes noise for a cost? And does a smaller window, which shortens the link's queue, lower the p99 at one rate?
