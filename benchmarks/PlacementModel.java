@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * Runs the real planner on 40 servers and 1,024 partitions, and prints a table of the copies and of
  * the resulting placement. A copy comes from the partition's first replica that has one of its two
  * slots free. The unit of time is one copy at a sender's full rate, and a server receives at up to
- * twice that rate. With {@code -DleadersOnly=true}, followers send nothing.
+ * twice that rate, or {@code -DreceiverRate} times. With {@code -DleadersOnly=true}, followers send
+ * nothing.
  *
  * <p>From an unpacked release: {@code java -cp 'lib/*' PlacementModel.java}
  */
@@ -28,7 +29,7 @@ public final class PlacementModel {
   private static final int PARTITION_COUNT = 1024;
   private static final int FAILED_SERVER_ID = 20;
   private static final int STEPS_PER_COPY = 20;
-  private static final double RECEIVER_RATE = 2;
+  private static final double RECEIVER_RATE = Integer.getInteger("receiverRate", 2);
   private static final boolean LEADERS_ONLY = Boolean.getBoolean("leadersOnly");
   private static final int SLOTS_PER_SENDER = 2;
 
@@ -49,9 +50,9 @@ public final class PlacementModel {
 
   public static void main(String[] arguments) {
     System.out.println(
-        "| zones | event | copies | time | busy senders | neighbors | sets | successors | most leaderships to one | leader pairs |");
-    System.out.println("| --- ".repeat(10) + "|");
-    for (int zoneCount : List.of(1, 3)) {
+        "| zones | event | copies | time | of it, the repair | busy senders | neighbors | sets | successors | most leaderships to one | leader pairs |");
+    System.out.println("| --- ".repeat(11) + "|");
+    for (int zoneCount : List.of(1, 3, Integer.MAX_VALUE)) {
       Topology initial =
           Placement.createTopology("pair", createServers(SERVER_COUNT, zoneCount), PARTITION_COUNT);
       var emptyDisk = new PlacementModel(initial, Set.of());
@@ -87,6 +88,8 @@ public final class PlacementModel {
 
   private Topology runMoves(int zoneCount, String event) {
     int stepCount = 0;
+    int repairStepCount = 0;
+    boolean repairing = deadIds.stream().anyMatch(id -> !start.getPartitions(start.findServer(id)).isEmpty());
     double usedStepCount = 0;
     for (planMoves(); !stepsByCopy.isEmpty(); planMoves()) {
       stepCount++;
@@ -104,13 +107,16 @@ public final class PlacementModel {
       copyCount += (int) stepsByCopy.values().stream().filter(PlacementModel::isFinished).count();
       stepsByCopy.values().removeIf(PlacementModel::isFinished);
       sendersByCopy.keySet().retainAll(stepsByCopy.keySet());
+      repairStepCount += repairing ? 1 : 0;
+      repairing &= !stepsByCopy.isEmpty();
     }
     System.out.printf(
-        "| %d | %s | %d | %.1f | %.1f | %s |%n",
-        zoneCount,
+        "| %s | %s | %d | %.1f | %.1f | %.1f | %s |%n",
+        zoneCount > SERVER_COUNT ? "one per server" : zoneCount,
         event,
         copyCount,
         stepCount / (double) STEPS_PER_COPY,
+        repairStepCount / (double) STEPS_PER_COPY,
         usedStepCount / Math.max(1, stepCount),
         describePlacement());
     return topology;
