@@ -75,9 +75,22 @@ So the limit holds, but **that corner is still a quarter slower**. In a run of s
   The minute now counts from the last unpacking.
 - Unpacking read its 48 runs again for each window. With a time to live of five minutes, compaction took 0.85 read calls and 13 µs per row, and there were 19 full collections in five minutes. It now holds the rows: 0.1 calls and 3.6 µs, in a run that also had fewer evictions.
 
+## Copies of packed rows
+
+A copy first wrote each table's packed rows to the sender's disk. A reviewer (a model) found that a sender at its reserve could therefore send no full copy, and `status` named no cause.
+An increment also read all packed runs, however old.
+
+| option | result |
+| --- | --- |
+| Let a full copy take three quarters of the reserve. | The first fix. Larger packed rows still did not fit. |
+| A problem in `status` | Not built. It names a stall that the copy is often meant to end. |
+| Keep all tables' new runs on the heap. | Not built. That is up to 48 flushes of a replica, for each of four sessions. |
+| Encode one table's run for the listing, drop it, and encode it again when it is read. | Chosen. It needs no disk, and at most 48/1024 of a write buffer per session. Packed rows are decoded twice. |
+
+The listed checksum verifies the second encoding. An increment now skips the packed runs below its position, like any other run.
+An id that is derived from the packed runs would let them resume too. It was left out: the bytes also depend on the removal runs, and a wrong derivation would give two runs one id.
+
 ## What remains
 
 - A run still takes 250 bytes of heap, of which 144 are its descriptor. Only a segment for all small tables would remove that.
-- A copy writes a table's packed rows to the sender's disk first, with a new run id. So it needs that space, and sends them again when it resumes.
-  A reviewer (a model) found that a sender at its reserve could therefore send no full copy at all. That copy may now take most of the reserve, and **larger packed rows still do not fit**.
-  The fix is to derive the run id from the packed runs, and to encode one table's run again in memory for each read.
+- A copy gives a table's packed rows a new run id, so it sends them again when it resumes.
