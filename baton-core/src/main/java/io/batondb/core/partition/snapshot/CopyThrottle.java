@@ -40,7 +40,7 @@ final class CopyThrottle {
   /** What one latency is without copies, or with those at the lowest rate. */
   private static final class Baseline {
     private static final double WEIGHT = 0.1;
-    private static final double TOLERATED_SHARE = 0.3;
+    private static final double TOLERATED_SHARE = 0.15;
     private static final double MIN_TOLERATED_NANOS = 500_000;
     private static final int MIN_SAMPLE_COUNT = 8;
 
