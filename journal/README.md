@@ -132,6 +132,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [The conversion from RocksDB](conversion.md)
 - [What a copy costs the applications](copy-cost.md)
 - [Copies that outlast their receiver](resumed-copies.md)
+- [The floor of growth, and the throttle's constants](copy-floor.md)
 
 ### Operation
 

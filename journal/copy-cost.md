@@ -107,13 +107,11 @@ It now also watches the row store's look-ups. Its constants stay: it slowed the 
 
 ## What remains
 
+[The floor of growth](copy-floor.md) continues this entry, and corrects its time for growth, which assumed that a receiver takes twice a sender's rate.
+
 - Run `benchmarks/replica-copies` on this build, with `--cql-address` in its `node add`, and find why the p50 rises. Then tune the throttle.
 - Repeat the turns on machines with a real network. If its queues matter too, mark the COPY lane's packets as low priority, and bound its bytes in flight inside a cluster.
 - A server that has received copies since its start has no baseline, although growth loads it most. A pause of all copies at agreed times would give every server a fresh one.
 - A rebuild with three zones makes 16 further moves, and has only 12 senders. The planner could gain more there than the transfer.
 - A listing waits for a flush of the whole write buffer: a median of 0.1 to 1.8 s, and up to 6.
 - The rejoining cluster moves no replica, and the Active changes no grantor, until a rejoin ends.
-
-## The second question for separate machines
-
-Is the rate set by the link, or by a throttle that takes noise for a cost? And does a smaller window, which shortens the link's queue, lower the p99 at one rate?
