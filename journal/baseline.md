@@ -32,3 +32,18 @@ The longest wait of three alternating runs each, with a warm-up of 14 s and thre
 | 11e6095 | 6,567, 667, 863 ms | 379, 324, 381 ms | a slower one, without preparing its memory; the first run reached 41,815 writes/s |
 
 In two runs of 28db45b the third switchover was the slow one; its other seven waits were 260 to 376 ms. The cause was not investigated.
+
+## The slice
+
+`WARMUP=20 benchmarks/main-job slice 0`, with `BATON` set to each commit's launcher: 3 + 3 servers, 64 partitions, 300 clients behind the link processes, and ten switchovers in 30 s. Each commit uses its own generator.
+The machine has 32 quiet cores and prepared memory. The baseline has no TLS, so neither commit uses it. Each cell lists three alternating runs. No write failed or was lost, and no read was wrong.
+
+| | `baseline` | `18cb5300`, before a rebase |
+| --- | --- | --- |
+| longest write wait, ms: median of the ten | 360, 366, 348 | 197, 189, 188 |
+| the worst, which was always the first | 723, 772, 729 | 227, 229, 226 |
+| write p50; p99, ms | 82, 84, 76; 343, 358, 344 | 76, 77, 75; 168, 165, 159 |
+| server CPU per row, µs | 117, 118, 115 | 88, 93, 76 |
+| bulk rows/s, of 15,000 offered | 15,000, 15,000, 15,000 | **9,050, 9,200, 9,450** |
+
+The clients are 70 ms from the Active for half of the time, which sets the p50. Loads now wait during each switchover, and here one began every 3 s.

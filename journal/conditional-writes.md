@@ -61,6 +61,20 @@ A profile of one server per cluster on three cores, over alternating phases (95,
 owner thread, 176 queue updates and start their reads, 111 deliver the rows, and 46 forget indexed writes. The look-ups take 321 on their own threads.
 An update is also validated twice, before its read and at its admission; all validation takes 238. What remains is the read, and that its result arrives in a later round than its request.
 
+## A cheaper index
+
+On one server, the owner took 11 µs for a partial write and 3.5 for a plain one, and the look-up's thread took 19, nearly half of it to decompress a block. `TailRows` hashed each key four times, byte by byte,
+removed and added its entry twice, and created six capturing lambdas. Now a key keeps its hash, an entry stays from the read until the write is applied, and the running reads are a linked list instead of a map.
+
+`benchmarks/updates put patch --seconds 2`, with the threads' CPU time, on 32 quiet cores: the median and range of nine phases from three alternating runs. The second row also has the [changes per record](owner-cost.md#a-third-of-the-load-and-two-more-attempts).
+
+| | owners of the Active, µs per patch | plain writes, thousand/s | patches | ratio of neighboring phases |
+| --- | --- | --- | --- | --- |
+| before | 17.3 (16.8-18.1) | 235 (204-243) | 127 (118-143) | 0.58 (0.49-0.61) |
+| the cheaper index | 16.0 (15.1-18.0) | 235 (210-285) | 140 (118-182) | 0.59 (0.52-0.64) |
+
+The unchanged code met the target on this machine, because its plain writes were slower than in the first measurement. Both rates were held down by [the batch interval](interval-bounds.md#a-busy-pair-waited-between-full-rounds).
+
 ## Next steps
 
 - The Standby's warm-up runs no update, so the first ones after a switchover run in the interpreter.

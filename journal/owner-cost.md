@@ -88,6 +88,35 @@ So 0.30 needs about 20 rounds a second, which adds 18 ms to every write. A starv
 
 **Next:** status reports are still 3% of the Active's samples and 5% of the Standby's, and ticks 5% and 8%, because both visit every replica. Applying is 20%, mostly cache misses.
 
+## A third of the load, and two more attempts
+
+One set of machines ran `44710f27` at a third of the full load and at the full load, once each. A line through the two gives the last two columns.
+
+| owner thread, cores | a third | the full load | fixed | for the rows | target |
+| --- | --- | --- | --- | --- | --- |
+| Active | 0.34 | 0.45 | 0.28 | 0.17 | 0.30 |
+| Standby | 0.12 | 0.18 | 0.09 | 0.09 | 0.12 |
+
+At a third of the load, the Active's owner spent 32% on sockets, TLS, framing and wake-ups, without its handlers. It spent 19% on applying, 13% on Raft and the log, 9% on requests and 6% on ticks.
+The Standby's had 40% on sockets, 17% on applying, 14% on ticks and 4% on `bench`'s status polls. **The Active's fixed part alone is nearly the target,** and follows the rounds, which the write latency forbids to prolong.
+
+Two changes were measured inside one pair, whose three servers per cluster ran three variants. Each variant ran on each server once, so each cell has three runs, in the same order. The pair had 32 partitions, TLS,
+7,500 writes, 2,500 bulk rows and 750 look-ups a second on even keys, and four cores. Figures are in ms/s per server, after 110 s of load.
+
+| variant | the Active's owner | the Standby's owner | all threads of both, mean |
+| --- | --- | --- | --- |
+| before | 263, 267, 273 | 84, 85, 82 | 781 |
+| no capturing lambda per record, and lists that need not grow (kept) | 258, 266, 279 | 82, 82, 83 | 772 |
+| that, and `-XX:PerMethodTrapLimit=1` | 258, 255, 254 | 80, 84, 82 | 767 |
+
+- **The first change gains at most 1%, which is within the noise.** Its targets had about 3% of the samples at full size. It is kept because it adds no complexity.
+- **The trap limit costs the Active's owner 4%, and a server under 1%.** [The earlier 14%](first-switchover.md#not-built) was noise. The limit stays at 0, for the first switchover.
+- **The compiler is a tenth of the CPU per row in a short run.** The [89 µs](full-size-way-back.md) were measured from 20 s after the first load, while C2 took 0.13 cores on an Active server and 0.09 on a Standby.
+  Four minutes later, the same processes took 67.1 cores for 900,000 rows a second, which is 75 µs, with faults injected. The target of 65 is still missed.
+
+**Next.** Only fewer rounds or fewer messages per round can reach the targets. Moving the RAFT sockets to the I/O threads would take about 0.1 cores from the Active's owner, by the profile, but adds two hand-offs to each commit and saves no CPU.
+On the Standby, probes and heartbeats are most of the messages, by count, so longer intervals outside a role change are the next thing to try.
+
 ## Look-ups
 
 Strong look-ups had 0.8 times PostgreSQL's rate. **The benchmark was the limit:** four generator threads check about 50,000 look-ups a second each, while the servers used 3 of the 16 cores.
