@@ -54,13 +54,12 @@ final class StoredWaits {
   }
 
   /** Adds a new wait to the stored ones, until the next {@link #storeWaits}. */
-  void storeWait(int partition, long epoch) {
-    StandbyWait wait = StandbyWait.forEpoch(epoch);
-    if (decodeWait(stored, partition, epoch).equals(wait)) {
+  void storeWait(int partition, StandbyWait wait, long currentEpoch) {
+    if (decodeWait(stored, partition, currentEpoch).equals(wait)) {
       return;
     }
     if (++addedCount > MAX_ADDED_COUNT) {
-      storeState(encodeState(ANY_PARTITION, wait, new byte[] {WAITING_FLAG}));
+      storeState(encodeState(ANY_PARTITION, StandbyWait.forEpoch(currentEpoch), new byte[] {WAITING_FLAG}));
       return;
     }
     byte[] others =
