@@ -8,6 +8,10 @@
   </parent>
   <artifactId>baton-storage</artifactId>
   <description>The shared write-ahead log and the row store.</description>
+  <properties>
+    <!-- The tests wait for fsync, and no other module can be built meanwhile. -->
+    <forkCount>4</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.batondb</groupId>

@@ -42,7 +42,9 @@ public final class RestartCheck {
         storedWaits.getRecoveredWait(log.getPartition(), epoch),
         evidence.unwitnessed() ? epoch : 0);
     storeWait =
-        () -> storedWaits.storeWait(log.getPartition(), state.getWait(), context.getView().getRoles().epoch());
+        () ->
+            storedWaits.storeWait(
+                log.getPartition(), state.getWait(), context.getView().getRoles().epoch());
     long selfId = raft.getSelfId();
     boolean wasUncertain = raft.isUncertain();
     boolean onlyVoter = raft.getMembership().voters().equals(List.of(selfId));

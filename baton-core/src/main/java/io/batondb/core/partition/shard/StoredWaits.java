@@ -59,7 +59,9 @@ final class StoredWaits {
       return;
     }
     if (++addedCount > MAX_ADDED_COUNT) {
-      storeState(encodeState(ANY_PARTITION, StandbyWait.forEpoch(currentEpoch), new byte[] {WAITING_FLAG}));
+      storeState(
+          encodeState(
+              ANY_PARTITION, StandbyWait.forEpoch(currentEpoch), new byte[] {WAITING_FLAG}));
       return;
     }
     byte[] others =
