@@ -122,5 +122,6 @@ These receivers had two copies at a time and not eight, and took leaderships wit
 
 - Measure one receiver with eight copies of many GB, on a real network. No run has shown 417 MB/s into a server. It decrypts on one thread and writes on one.
 - A new server measures its baseline in a gap between copies, when it leads few partitions. Its growing load then looks like their cost, although it is the fastest server. It could compare with its senders' latency instead.
+- Run `benchmarks/replica-copies 4 60000` on a quiet machine of 32 cores. The present copies have no figure there with their throttle.
 - Give a copy that is far slower than its receiver's others to another sender.
 - A rebuild with three zones would gain up to 29% from sets of equal size.
