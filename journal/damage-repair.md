@@ -41,6 +41,14 @@ A group that continues raises its term to the next multiple of 10^9, above any t
 A row is taken only where all files are readable, since a damaged block may hold its replacement. The end of a gap is found by seeks. With a doubling step,
 one search passed several partition keys and landed in the next gap: 1,863 of 3,444 rows were left. Between hashes, the step now grows by 1/16.
 
+## Damage across a restart
+
+In one simulation, three damaged replicas looked intact after a restart, and a switchover to their cluster was allowed. Only the simulator did that: the real row store syncs a marker file for the segment,
+and reads it at each start. The simulated disk now keeps its markers too, and `RowStoreFaultTest` requires that no restart forgets damage.
+
+A crash between the detection and that sync leaves the replica as it was before the detection. It then counts as healthy until a read, a merge or the scrubber meets the frame again.
+It cannot spread the damage, because both ends of a copy verify each run's checksum.
+
 ## What failed
 
 - Raft asked its host for the entry that reports the possible loss, and the server supplied none. The test was named

@@ -43,7 +43,7 @@ A look-up cost 98, 99 and 109 µs, and 27, 25 and 26 now.
 | server CPU per written row, µs | 273, 322, 320 | 413, 421, 403 |
 
 The further CPU is not the store's. In the first pair of runs, its look-up threads took 141 to 183 ms a second before, and 154 to 168 now. The owner thread rose from 140 to 265, and the log's writer from 50 to 105,
-presumably because a lightly loaded server now commits more often, which would also explain the lower latencies.
+presumably because a lightly loaded server now commits more often, which would also explain the lower latencies. That was the cause, and [it is fixed](interval-bounds.md).
 With a warm-up of 15 s, the new build had a p99 of 45 to 88 ms, and the old one 9 to 11. The longer runs show a full collection of the small heap at about that time, which the old build has during the preload.
 
 ## The limit on tables
@@ -89,6 +89,27 @@ An increment also read all packed runs, however old.
 
 The listed checksum verifies the second encoding. An increment now skips the packed runs below its position, like any other run.
 An id that is derived from the packed runs would let them resume too. It was left out: the bytes also depend on the removal runs, and a wrong derivation would give two runs one id.
+
+## Model tests
+
+Only the test of power losses, full disks and flipped bits had enough tables to pack. Those of random operations, reclamation and copies now have such a variant too.
+Two mutations check them: a flush that omits packed tombstones, and a copy that omits packed rows. Each failed every case of the new variants that it was run with, and none of the old ones.
+
+| test | new cases on 29d8570c | failures |
+| --- | --- | --- |
+| `RowStoreFaultTest` | 1,000 | 0 |
+| `RunCopyTest` | 1,000 | 0 |
+| `RowStoreModelTest` | 500 | 0 |
+| `RetentionModelTest` | 1,200, from 100 seeds | 0 |
+
+```sh
+mvn -pl baton-storage -am test -Dtest='RowStoreFaultTest#*ManyTables' -Dbaton.rows.firstSeed=1000 -Dbaton.rows.seedCount=1000
+```
+
+They found no bug of the store. Two failures were the tests' own:
+
+- The wait for all tombstones to vanish ended after 60.4 to 60.9 s, beyond its timeout of 60. That is the minute between two unpackings for garbage. The new variant writes to the other tables meanwhile, which unpacks earlier.
+- A sweep exhausted its heap after 268 seeds, because a thread-local of the test's driver kept every closed store.
 
 ## What remains
 
