@@ -121,8 +121,21 @@ With 1,000 clients, 2,000 in flight and TLS, on five busy cores:
 
 | thread | system calls | TLS | the rest |
 | --- | --- | --- | --- |
-| a client's loop | 29% | about 16% | The library's own path is about 25%, and no method of it has over 2.3%. |
+| a client's loop | 29% | about 16% | The library's own path is about 30%, and no method of it has over 2.3%. |
 | a server's I/O loop, which takes more than its owner | 42% | about 25% | Netty's pipeline, the codec, and LZ4 for the stream |
 | the owner | 9% | 4% | Applying is 23%, and admission 5%. No method has over 3%. |
 
 So there is no large cost left but the packet of each request. The comparison's generator had only four threads, which at 30 to 40 µs a row cannot exceed about 130,000 rows/s. It now has eight.
+
+## A lone write, and the slice's p50
+
+`39e52b9` alternated with `41090bb2` on 32 quiet cores, with TLS, 64 partitions and 1,000 clients. The slice's load was measured from 18 to 23 s after a cold start. One client then wrote 100 rows a second.
+
+| | `39e52b9` | `41090bb2` | target |
+| --- | --- | --- | --- |
+| p50 of a lone write, ms | 3.27; 3.26; 3.14 | 3.79; 3.21; 2.95 | no slower: met, but for the first run |
+| p50 at the slice's load, ms | 7.5; 7.4; 7.5 | 26.1; 11.5; 8.9 | at most 3 more: **met in one run of three** |
+| server µs per row | 96; 106; 94 | 168; 147; 120 | |
+| seconds for which the vCPUs waited for the host | 2; 10; 9 | 128; 9; 0 | |
+
+The first run of the new code had a starved host. The p50 follows the CPU per row, which includes the compilers and the scratch pair this early. Whether the new code only warms up more slowly was not measured.
