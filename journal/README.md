@@ -34,6 +34,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [An audit of the CQL interface](audit-cql.md)
 - [Starved client machines](generator-cost.md)
 - [Earlier runs on separate machines](sizing-runs.md)
+- [The round's last runs at full size](full-size-final.md)
 - [Measurements of single features](feature-measurements.md)
 
 ### Roles, leases and time
@@ -93,6 +94,8 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [One connection per pair of servers](shared-connections.md)
 - [Serving Cassandra's drivers](cql-drivers.md)
 - [CQL's reads and writes](cql-statements.md)
+- [Two bounds on the batch interval](interval-bounds.md)
+- [A few overloaded leaders held back all writes](overloaded-leaders.md)
 
 ### Replication and recovery
 
