@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -229,6 +231,46 @@ class DiscardedWitnessScenarioTest {
             .toList();
     assertThat(Scenario.writeKeys(simulation, keysWithIntactMajority, ClientWorkload::put))
         .isNotEmpty();
+  }
+
+  /** The replica hears of the wait also after the report has begun the next epoch. */
+  @ParameterizedTest(name = "crashDelayMillis={0}")
+  @ValueSource(ints = {150, 250})
+  void replicaThatLagsAndCrashesAfterTheReportBeginsNoSecondWait(int crashDelayMillis) {
+    var simulation = new Simulation(1);
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    pair.getServers(EAST).getLast().cutPower();
+    Scenario.writeToEveryPartition(simulation);
+    pair.getServers().forEach(RestartScenarioTest::crashAndCopyFiles);
+    Machine lagging = pair.getServers(EAST).getLast().getMachine();
+    Scheduler.Cancellable entryLoss =
+        simulation
+            .getNetwork()
+            .dropMessages((destination, message) ->
+                destination.equals(lagging)
+                    && message instanceof PeerMessage.RaftEnvelope envelope
+                    && envelope.message() instanceof RaftMessage.AppendRequest append
+                    && !append.entries().isEmpty());
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    var _ = Scenario.blockStream(simulation);
+    var _ = simulation.getOperator().startRejoin(true);
+    simulation.runUntil("the data was discarded", () -> pair.getTopology().getGeneration(WEST) > 1);
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runUntil("the loss was reported", () -> !pair.getLossReports().isEmpty());
+    simulation.runFor(Duration.ofMillis(crashDelayMillis));
+
+    pair.getServers(EAST).getLast().kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    int reportCount = pair.getLossReports().size();
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    entryLoss.cancel();
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(pair.getLossReports()).hasSize(reportCount);
   }
 
   private static boolean hasStoredWait(SimulatedServer server) {
