@@ -49,3 +49,18 @@ With the mutation `trust-wall-clock`, 17 of the first 30 seeds of the `CLOCK` ac
 - The first 600 seeds of the `CLOCK` accident found two defects. A server that had just started with a slow clock refused a load
   for good, before it had an agreed time. And servers with empty disks and no majority each had a vote against the role store's
   one, and took a time 9 hours ahead; a site now has one vote.
+
+## Two provisional times
+
+A server adopts the time of its own cluster before one of equal rank in the other. So two clusters that had each started without the other kept two provisional times for as long as one site's
+clocks were wrong. A Standby that was behind served no stale read, and uploaded no base copy. The simulator's seed 9604593 showed it only as a backup without a restorable time.
+
+| option | result |
+| --- | --- |
+| The Active begins the backup's chain | Not built. A base copy needs the Standby to have confirmed the head, which it rarely has under load, and stale reads would stay refused. |
+| The Standby adopts the Active's time | Not built. One fast site could then hide rows in both clusters. |
+| Choose again, as at a cold start with both sites | Chosen, if the server's streams, the other site and the role store are all over 5 s ahead. A restart of that cluster would take the same time, so the rule adds no risk. |
+
+**Wrong guess:** The erased disks and `recover --allow-empty` were suspected. They only removed the stream time at the start, and left the gap.
+
+**What remains:** If the cluster that is behind is the Active, its streams support it, and the two times last until the clocks are corrected. `status` names the site.

@@ -12,7 +12,9 @@ empty Standby, and recorded that its only witness was gone. The leader's next re
 
 **Cost:** None.
 
-**What remains:** If that server leads before it has seen the stream continue, it still reports. The log
-now [stores the wait's position](returning-voter-restarts-standby-wait.md), so a server that knew it ends the wait within 200 ms of catching up. The rest has no test.
+**A second case:** The log [stores the wait's position](returning-voter-restarts-standby-wait.md), but a server compared it with its head only every 200 ms. One that was elected in between still
+reported. A search over the time of the leader's death found a window of 100 ms. A new leader now compares first (`#*AndLeadsAtOnce*`).
+
+**What remains:** A server that had followed no leader knows no position, which is [a known issue](returning-voter-restarts-standby-wait.md) with a test.
 
 **Test:** `DiscardedWitnessScenarioTest#serverThatHasMissedTheConfirmationReportsNoLoss` fails without the fix.

@@ -112,7 +112,24 @@ All 2,125,416 acknowledged writes were read back, and there was no report. **The
 and 5.6 to 7.9 s in the others. In three of those, the first elections followed 2.4 to 3.9 s later, and the last partition took writes about 2 s after them. No run had a class data archive, which a server writes only after 10 minutes,
 and the machines were of an older type, without AVX-512. Nothing is logged before the port opens, so those seconds are not broken down.
 
-**Next.** Log the phases before the port opens, and repeat with servers that have their archive.
+**With the class archive.** The question was whether a server that has run for long enough to have its archive meets the target. The same layout ran on `c9f512f`, on shared AMD EPYC hosts, with
+`-Dbatondb.classArchiveDelaySeconds=30`. Each cycle left another server down and silent, and the others started about 4 s after the loss. The machines do not reboot, so the release's files stay cached.
+
+| seconds from the second server's start | with the Standby | without its site |
+| --- | --- | --- |
+| **every partition takes writes** | **6.9, 7.9, 7.8** | **9.8, 9.7, 9.6** |
+| half of the partitions do | 6.1, 7.0, 7.1 | 9.7, 9.6, 9.4 |
+| both servers listen | 3.2, 3.6, 3.2 | 3.6, 3.1, 2.9 |
+| both have the role record (one cycle) | 4.3 | 4.3, after the role store's election |
+| first elections (one cycle) | 6.0 to 6.2 | 6.5 to 6.8 |
+
+All 3,256,829 acknowledged writes were read back, none failed, and there was no report. **The 10 s are met in six of six cycles, but without the Standby by only 0.2 s.** The archive's own gain is not
+measured, because the hosts and the commit differ from those above. A server in its first 10 minutes has no archive, and should be expected to miss the target without the Standby.
+
+The JVM's start takes a third. The 2 s before the elections are the waits for the silent voter and witnesses. With the Standby, the last 1 to 2 s are the cold replay and the client's backlog. Without it, all
+partitions resume together 3 s after the elections. By the code, that is the 2 s timeout for the Standby's report, and then a new epoch.
+
+**Next.** That wait and the new epoch are the largest part that is not the JVM's. The epoch could be requested during the elections.
 
 ## Automatic failover
 

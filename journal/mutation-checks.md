@@ -69,3 +69,8 @@ They had also run on c84b289, each with one to three scenario classes and 30 see
   leader does answer with its old epoch, but in the run that was examined it had already learned of the new Raft term.
 - **Ten switchovers under load are a weak test by themselves**: they pass with four of the six patches. The
   scenarios that hold a switchover in one step do the work.
+
+## All 28 patches on the round's last commits
+
+Each was caught on `dbfb87f`. To fit a saturated machine, only the patched files were compiled, in front of the commit's classes. The related scenario classes then ran until the first failure, and after them up to 100 seeds.
+No test on real processes ran. The scenarios of its area missed `ignore-other-cluster-witnesses`, which seed 29 of `DISK` caught, and `gateway-hides-attempt`, which seed 27 with all accidents caught.

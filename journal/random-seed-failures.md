@@ -34,9 +34,9 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 9400137, `6ab47c3` | A backup gained no restore point. | A table was created while the time was 11 minutes ahead. Base copies took the catalog's time, so they served only the future. | They ignore a catalog time from the future. | `BackupScenarioTest#timeInTheFuture*` |
 | 9402452, `6ab47c3` | A change feed skipped changes without an error. | A cursor that had read no record had no checksum. A recovery emptied the stream, which grew past the position again. | The first cursor has a checksum. One of a `copy` still gets it only with its first record. | `ChangeFeedScenarioTest#firstCursor*` |
 | 9401819, `6ab47c3` | All three replicas had damaged rows. | A wrong fault: it did not see its own damage in rows without a checkpoint, and so damaged the last intact copy. | It asks the running server too. | |
-| 9404451, `6ab47c3` | A load resumed before a committed chunk. | A wrong check. The report covered the chunk, but the checks moved its cut to the end of the seed's log, whose last entry another leader had replaced. | **Open.** Stopping the cut before such an entry failed 1 of 400 other seeds, since the checks then take the seed's own row for lost. | |
-| 9604226, `7dc9cba` | A receipt pointed to another row. | A wrong check. A recovery's seed applied entries that another leader had replaced, and the check took them for the stream. The trace shows that the seed then installed the other cluster's snapshot, which has the write, before it accepted any. | **Open.** | |
-| 9604593, `7dc9cba` | A backup had no restorable time in one partition. | Not diagnosed. The run had wrong clocks, and `recover --allow-empty` of that partition. | **Open.** | |
+| 9604593, `7dc9cba` | A backup had no restorable time in one partition. | Not the backup. The Standby's clocks were 83 s slow, and it had started on empty disks without the Active. [Each cluster kept a provisional time of its own](agreed-clock.md#two-provisional-times), so the Standby took the stream for one from the future, and began no chain after the gap. | Such a time is chosen again. | `ClockStartScenarioTest#standbyWithSlowClocks*` |
+| 12005006, `da08f1f` | A partition with one damaged log reported a possible loss. | A new wait for the Standby was stored for all of a server's partitions, and made exact only 200 ms later. A crash came in between, and the Standby had been discarded. | It is stored for its partition. Only from 128 new waits in those 200 ms does one entry cover all, because each rewrites the state. | `DiscardedWitnessScenarioTest#crashJustAfter*` |
+| 14003899, `dbfb87f` | One wait caused two reports. | The same write had the pair's epoch, and not the wait's. A lagging replica heard of the wait after its report, and crashed. | It has the wait's epoch. | `DiscardedWitnessScenarioTest#replicaThatLags*` |
 | 126, with all features | A recovery never ended. | Its empty seed was on a draining server, and the balancer moved it before the replica existed. A partition without joining servers counted as one that shrinks. | The placement of a partition under recovery stays. | `RecoveryScenarioTest#drainDoesNotMove*` |
 | 1052, with all features | A backup never continued after a gap. | Wrong clocks moved the leadership every 10 s, and each one began the wait for the other cluster's leader again. | The server keeps the start of that wait. | `BackupScenarioTest#backupContinuesAfterAGap*` |
 | 197 and 265, with all features | A consumer got `UNAVAILABLE` until the test ended. | Its cursor was far beyond a stream that `recover --allow-empty` had emptied, which looked like a replica that is behind. | A later record that still precedes the cursor gives `CONFLICT`. | `ChangeFeedScenarioTest#cursorBeyond*` |
@@ -70,10 +70,16 @@ Each check was changed only as far as the cause requires.
 | 9206003, `f22f283` | A disk from a period that a cluster's restore had erased was restored too, and reported its entries. The group had fetched the same records from the Standby, which that replica cannot prove. | Such a report counts as one that covers surviving rows. | none |
 | 9006272, `bda825a` | A load need not send again what the Standby has got in a snapshot. | `LossCheck` uses the reported positions there too. | none |
 | 9008344, `bda825a` | A revived entry forks the stream, and the cut then covers rows of the side that is kept. A duplicate gets such a row's receipt. | `AcknowledgementCheck` accepts a duplicate up to the last kept position, after a revival. | none |
+| 9404451, `6ab47c3` | A recovery revived entries that another leader had replaced, and `UnverifiedTails` moved the cut over them. A first attempt stopped the cut before such an entry, and failed 1 of 400 seeds, since the checks then take the seed's own row for lost. | The cut stays. A receipt after the last shared position (`Revival`) may be lost if the stored report covers it. | none |
+| 9604226, `7dc9cba` | A seed applied such entries, and then installed the other cluster's snapshot before any new record. They were never in a stream. | `UnreportedLossCheck` omits exactly those rows, so it also fails a read that returns one. | none |
+| 14000747, `dbfb87f` | A server whose address had been moved refused its start before it had a view, because the role store was down. The simulator expected that exit only with a view. | It accepts that one exception without a view, for the same servers. | none |
 | 408, near `4cc225c` | A witness whose address the operator has moved cannot be asked. | `RestoredDiskCheck` omits it. | none |
 
 Later, the checks were narrowed again. An overruled entry must precede a restore, `LoadOrderWorkload` draws far-future versions while the time is confirmed, and the faults include block images that the record
 convicts, `undrop`, and restarts without the role store. A block image that no record convicts is still only in `PowerLossScenarioTest`, because most checks cannot follow the loss that it may cause.
+
+Three checks that second readers had found weaker are strict again. The simulated backup has a deadline, which exceeds the original 30 s only by one upload for each object that the stream fills.
+`RowTimeline` fails a row without a committed record, unless the row precedes it. `ChangeProbe` sends a load time of over twice the skew limit once, and requires a refusal.
 
 ## Features in the random runs
 

@@ -101,3 +101,37 @@ an idle machine cannot meet it either: two cores need 18 minutes for that CPU ti
 `.ci/run` took 22.5 minutes at `f90c3be`, with the drivers' suite, while other builds and a sweep shared its 32 cores. It has not been timed on an idle machine since. Nothing was changed for either figure.
 
 **Next.** The short run must shed over 5 minutes of CPU time, and run two tests at once on two cores. Moving the two process tests above and the slowest storage tests to the long suites would drop no test.
+
+## Fifteen minutes on two cores
+
+**Where the CPU time went.** A sampler read each JVM's threads from `/proc`. Other work saturated the machine's other cores in all runs below, so an idle machine is faster.
+
+| part | CPU seconds before | of which C2 | after, at `dbfb87f` |
+| --- | --- | --- | --- |
+| Maven and the compiler | over 95 | 49 | 54 |
+| unit tests of ten modules | about 510 | 180 | 400 |
+| the simulator | about 1,000, estimated | over 135 | 830 |
+| three process tests | over 500 | | about 280 |
+
+The cores were also idle for a third of the time: one module, one JVM and one test ran at a time.
+
+| change | own gain |
+| --- | --- |
+| Maven and the unit tests use only C1. | Maven 40 s. Most modules a third to a half. None for `baton-raft` and `baton-storage`, whose random tests are long enough for C2. |
+| The simulator's JVM inlines less. | C2 63 s instead of 135 s, and all scenarios about 10% less. That run had cores of its own, and the others idle priority. |
+| It uses ParallelGC. | 34 s of collections instead of over 68. |
+| Scenarios use every core, and the process tests follow in an execution of their own. Modules build in parallel, with two JVMs each. | 87% of both cores are used, instead of 66%. |
+| Tests with a real role store, three exhaustive tests, and the regression and replay seeds have the tag `extended`. | 2.3 minutes without those seeds, which ran twice in `.ci/run`. |
+| The formatter's check is part of the static analysis. | 17 s. |
+| Two shorter process tests replace the restart and the failover, which `.ci/run` runs with the others. | 73 s instead of 4.1 minutes. |
+
+No test, limit, timing or seed has changed, and `.ci/run` runs all of them.
+
+| tried | result |
+| --- | --- |
+| `-XX:PerMethodTrapLimit=0` against recompilations | C2 80 s instead of 135, but the code was slower by more than that. |
+| A profile of 1,200 seeds | Flat again: interface dispatch 9%, JSON 10%, the event queue 4%. |
+
+RESULT
+
+**Next.** Most of a short process test is the start of 16 JVMs, which a class archive would shorten. `baton-storage` is the longest step before the simulator, and grows with each model test.
