@@ -79,7 +79,7 @@ public final class StreamWitness {
     Suspension suspension = tail.findSuspension();
     // A deposed leader sees the commits of its successor, but cannot commit this entry.
     if ((missing != null && (suspension == null || suspension.epoch() < missing.epoch()))
-        || (suspension == null && needsLossReport)) {
+        || (needsLossReport && (suspension == null || coverage.isReported(suspension)))) {
       suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()), 0);
       suspension = tail.findSuspension();
     }
