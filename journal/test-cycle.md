@@ -132,6 +132,6 @@ No test, limit, timing or seed has changed, and `.ci/run` runs all of them.
 | `-XX:PerMethodTrapLimit=0` against recompilations | C2 80 s instead of 135, but the code was slower by more than that. |
 | A profile of 1,200 seeds | Flat again: interface dispatch 9%, JSON 10%, the event queue 4%. |
 
-RESULT
+**Result: 15 minutes 1 s and 26.1 CPU minutes at `dbfb87f`,** against 26 minutes 51 s and 35.5.
 
 **Next.** Most of a short process test is the start of 16 JVMs, which a class archive would shorten. `baton-storage` is the longest step before the simulator, and grows with each model test.

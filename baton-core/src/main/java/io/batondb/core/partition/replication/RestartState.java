@@ -208,7 +208,8 @@ public final class RestartState {
     return !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER)
         && (recovery == null || recovery.epoch() < head.role().epoch())
         // A restored log may end just before the activation that an earlier report has begun.
-        && !coverage.isReported(Suspension.forPossibleLoss(Math.max(head.role().epoch(), wait.epoch())));
+        && !coverage.isReported(
+            Suspension.forPossibleLoss(Math.max(head.role().epoch(), wait.epoch())));
   }
 
   /** Returns whether the only witness is discarded, and no report covers that yet. */
