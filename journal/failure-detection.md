@@ -107,3 +107,33 @@ Ten switchovers had a median of 332 and a worst wait of 421 in the first run, an
 | --- | --- |
 | A second process that shares the server's memory, so that a kill closes the sockets before the memory is freed | It would save about 130 ms, and needs `clone` from Java. |
 | A timer for the timeout, instead of the tick | It saves 30 ms on average, and makes most stalls of 150 ms a takeover. |
+
+## Why the three targets are missed
+
+**The question.** Which part of each wait can software remove, and does a shorter timeout or an unpaced election help?
+
+The slice on separate machines again, on two sets whose hosts withheld 2 to 8% of the Active servers' time. Set 1 had only 20 s between two faults, so two successors were still warming up after their own restart.
+No write failed or was lost. Times are in ms, and an election is logged up to 50 ms late.
+
+| longest write | target | set 1: `762f2bb4` | set 2: `44710f27` | where the time went |
+| --- | --- | --- | --- | --- |
+| killed | 250 | 254; 756; 293 | 725; 301; 229 | The process needs 76 to 104 to exit, with 6 GiB on huge pages, and its sockets close last. The election takes 30 to 55, the new leader's first entry 25 to 50, and the backlog's commit 40 to 100. The two above 700 had a cold or stalled successor. |
+| paused | 400 | 399; 458; 337 | 350; 345; 336; 266; 378; 325 | The suspicion takes 160 to 250, and the rest is as above. |
+| stopped gracefully | 100 | under 150; 256; 155 | under 100; under 100; 131 | A transfer is three rounds of messages with an fsync each. The p99 of all writes was 114 and 97, and a quarter of set 2's seconds without a fault had a wait above 100. |
+
+So the pause meets its target in eight of nine, the kill in one of six, and the stop's target is inside these machines' ordinary waits. `762f2bb4` changes nothing on these paths.
+
+One more run on set 2 alternated `81c83e7a` with an experiment: a timeout of 70 ms, and `Urgency.CRITICAL` for 300 ms after four election messages, which ends the loop's sleeps and the followers' applying.
+**Its clients' waits are missing,** because the script stopped the servers during the final check. The servers' logs have:
+
+| until the last successor is elected: median (range) | `81c83e7a` | experiment |
+| --- | --- | --- |
+| paused, six times each | 236 (214 to 262) | 206 (160 to 218) |
+| killed, three times each | 164 (141 to 209) | 118 (113 to 165) |
+| suspicions without a fault, in 240 s each | 0 | 1 |
+
+| design | verdict |
+| --- | --- |
+| The timeout of 70 ms | It gains 30 ms on a target that is met, and makes a stall of 70 to 120 ms a takeover. |
+| Critical urgency in a takeover | Perhaps 45 ms after a kill, from three samples at a resolution of 50 ms. Not adopted without the clients' waits. **Measure it next:** it is 15 lines in `UrgencyPolicy`. |
+| A stopping server passes on one partition at a time | The returns in set 1 do that, and cost their partition 150 to 250 ms, no less than a whole stop. |

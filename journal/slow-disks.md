@@ -22,3 +22,20 @@ withheld CPU. The same cap on a Standby server left the lag under 580 ms. Slow r
 Replicas receive the same rows, so they flushed together and reached their compactions together. Each server now shrinks its write buffer by a random share of up to a
 quarter, which moves both apart without coordination. A token that allows one compaction per group was rejected: a server's files mix
 all of its partitions, so it would need the tokens of all its neighbors. The gain is not measured.
+
+## Under the main job, and in a switchover
+
+The target is no failed write, and no wait above 1 s. No write failed in any of these.
+
+| where | disk | longest wait, ms |
+| --- | --- | --- |
+| simulator, 84 cases: a server of either cluster, from 3 s before a switchover's request until its fence | 60 ms to 7 s per operation | 143 to 610, with strong reads |
+| the slice on separate machines, `762f2bb4` | 20 operations a second for 43 s, through two switchovers | 464 at the onset; 318 and 300 in the switchovers. One of 751 was a starved server's, in the other cluster. |
+| full size, `44710f27` | the same for 22 s; 200 operations and 5 MiB a second for 20 s | 449 and 532 at the onsets, and **1,114** once |
+
+The onset is the 200 to 400 ms until the leaderships leave, and their transfer.
+
+**The 1,114 ms needed a second fault.** A leader stalled for over 600 ms, and nine of its partitions had the slow disk as a follower. Every commit then needs that leader, and so does every vote.
+Its followers still began a takeover, which ended only after the stall, and added an election and a first entry that both passed through the starved server.
+A follower whose storage is behind now nominates nobody, unless the leader's connection has closed. In the simulator, a stall of 350 ms then moves no leadership instead of eight, and the wait falls only from 370 to 360 ms,
+because nothing is starved there. **The stall itself remains:** a group with two impaired replicas of three waits for one of them. A leader that never resumes is now replaced after Raft's 500 to 900 ms.
