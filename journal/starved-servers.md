@@ -85,9 +85,45 @@ At full size, on hosts that withheld a core from the median server, ten switchov
 **Most moves of `benchmarks/starved-servers` are its purpose.** Every 20 s, two other servers of the Active are starved, and each has 32 leaderships that leave and return.
 
 With all of them, in one run each: a write p99 of 106 ms, from 119, and ten switchovers with a median of 359 and a worst wait of 483, from 389 to 461 and 533 to 623. The two commits did not alternate.
-The switchovers' run had 845 elections, as before. The other had 329 suspicions of a partition's leader, where an earlier run with another seed had 97. The [unscaled timeout](failure-detection.md#the-slice-on-separate-machines-with-load-shares) may be the cause, which was not examined.
+The switchovers' run had 845 elections, as before. The other had 329 suspicions of a partition's leader, where an earlier run with another seed had 97. The [unscaled timeout](failure-detection.md#the-slice-on-separate-machines-with-load-shares) is one cause; see [below](#where-the-suspicions-come-from).
 
 | tried | result |
 | --- | --- |
 | A tick that is 24 ms late counts twice | It sheds sooner: in about 1.8 s instead of 3, by calculation. One pair of runs had a write p99 of 108 ms with it and 158 without, on a host whose steal fell between them. A quiet run without it had 119. Not adopted: its further moves at full size are unmeasured. |
 | A takeover avoids a follower with 25% of late ticks | Dropped. In the simulator, that follower reports a reduced share only five ticks later, which has the same effect. |
+
+## Where the suspicions come from
+
+The 97 and the 329 counted partitions, for both followers, in both clusters. One event is about nine of them. These runs count by phase, on `41090bb2` with one seed and 32 cores. Each is one run, and the first had five times the second's steal.
+
+| suspicions of an Active's leader: partitions (events) | limit for an overdue probe scaled with the load, as before | unscaled, 120 ms |
+| --- | --- | --- |
+| in the first 50 s of the load, **with no server starved** | 67 (10), and 5 takeovers | 169 (19), and 55 takeovers |
+| in the 40 s with two of eight starved | 30 (4), and none | 1 (1), and none |
+| write p50; p99; longest in those 40 s, ms | 68; 327; 2,185 | 36; **101**; 376 |
+
+**The guess that starvation causes them was wrong.** They come from the start of the load, when 16 cold servers, their compilers and their scratch pairs saturate the machine, and the unscaled limit more than doubles them.
+It stays, because it is what lets a paused server meet its target. On the Standby nothing needs it, so both limits are now three times as high there outside a role change:
+
+| on the Standby, in a whole run: suspicions; takeovers | `44710f27` | with the higher limits |
+| --- | --- | --- |
+| ten switchovers | 120; 36 | 0; 0 |
+| no switchover | 452; 121, with 12 times the steal | 0; 0 |
+
+In the simulator, nine stalls of 300 ms move no leadership of the Standby. **On the Active, a stall of 120 to 220 ms can still move leaderships away and back, and a longer one always does.** Until it ends, it looks like a pause, whose target needs the takeover.
+
+## What is left
+
+| | target | `44710f27` | with [the stable fence](moves-before-the-fence.md) and the Standby's limits |
+| --- | --- | --- | --- |
+| write p99, ms | 100 | 106 | 101 |
+| ten switchovers: median; worst | 350; 500 | 359; 483, and 332 with a worst of 4,571 | 358; 470 |
+
+Each figure is one run. Both targets are missed by less than the runs differ. The 4,571 and the 470 were the first switchover, which probably met the backlog of too short a warm-up.
+
+- **The p99** has two causes, by calculation. A newly starved server leads for another 2 s on average, which is 3% of the writes. And a ninth of the partitions have both starved servers as replicas, so one of them is in every quorum.
+- **The switchover** loses its time in the activation, 65 to 233 ms against 40 without starvation, on a machine that is three quarters busy and takes 8 backlogs at once.
+
+| tried | result |
+| --- | --- |
+| A late tick takes up to three tokens, in proportion to its lateness | It shed 389 leaderships instead of 95. Its p99 is unknown: a warm-up of 30 s left a backlog of seconds in both runs, where 50 s left none. Not adopted, because moves are already too frequent at full size. |
