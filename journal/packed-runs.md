@@ -106,7 +106,7 @@ Two mutations check them: a flush that omits packed tombstones, and a copy that 
 mvn -pl baton-storage -am test -Dtest='RowStoreFaultTest#*ManyTables' -Dbaton.rows.firstSeed=1000 -Dbaton.rows.seedCount=1000
 ```
 
-They found no bug of the store. Two failures were the tests' own:
+On 39dbd754, the first three ran 500, 500 and 60 further seeds. They found no bug of the store. Two failures were the tests' own:
 
 - The wait for all tombstones to vanish ended after 60.4 to 60.9 s, beyond its timeout of 60. That is the minute between two unpackings for garbage. The new variant writes to the other tables meanwhile, which unpacks earlier.
 - A sweep exhausted its heap after 268 seeds, because a thread-local of the test's driver kept every closed store.

@@ -126,7 +126,6 @@ Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 64
 - Diagnose seed 9604593.
 - Seeds 9404451 and 9604226 need checks that tell the two sides of a fork apart, instead of one cut.
 - Give the cursor of a `copy` a checksum, so that a recovery during the copy cannot go unnoticed.
-- In seed 9401819, a restart made three damaged replicas look intact until the next read, and a switchover to their cluster was allowed. Store the mark of damage.
 - Two servers with wrong clocks pass a leadership back and forth every 10 s.
 
 ## The simulator's speed
