@@ -75,6 +75,7 @@ Each check was changed only as far as the cause requires.
 | 9404451, `6ab47c3` | A recovery revived entries that another leader had replaced, and `UnverifiedTails` moved the cut over them. A first attempt stopped the cut before such an entry, and failed 1 of 400 seeds, since the checks then take the seed's own row for lost. | The cut stays. A receipt after the last shared position (`Revival`) may be lost if the stored report covers it. | none |
 | 9604226, `7dc9cba` | A seed applied such entries, and then installed the other cluster's snapshot before any new record. They were never in a stream. | `UnreportedLossCheck` omits exactly those rows, so it also fails a read that returns one. | none |
 | 14000747, `dbfb87f` | A server whose address had been moved refused its start before it had a view, because the role store was down. The simulator expected that exit only with a view. | It accepts that one exception without a view, for the same servers. | none |
+| 16002697, `39dbd75` | A recovery that empties the new Active lowers the cut of a failover's report that is not final. The check expected that only within the failover's epoch, and a restart had begun another. | `LossCheck` accepts a row below such a cut if the recovered cluster's own later report covers it. | none |
 | 408, near `4cc225c` | A witness whose address the operator has moved cannot be asked. | `RestoredDiskCheck` omits it. | none |
 
 Later, the checks were narrowed again. An overruled entry must precede a restore, `LoadOrderWorkload` draws far-future versions while the time is confirmed, and the faults include block images that the record

@@ -329,6 +329,18 @@ public final class LossCheck {
             < Objects.requireNonNull(report.lostRowCount());
   }
 
+  /** A recovery lowers the cut of a report that is not final, also from a later epoch. */
+  private boolean isLostByLaterRecovery(LossReport report, StreamRow row) {
+    long promotedAt = Objects.requireNonNull(lossTimes.get(report.epoch()));
+    return lateCuts.stream()
+            .anyMatch(cut -> cut.promotedAt() == promotedAt && cut.partition() == row.partition())
+        && pair.getLossReports().stream()
+            .anyMatch(later ->
+                later.epoch() > report.epoch()
+                    && !later.cluster().equals(report.cluster())
+                    && later.isLost(row.getReceipt()));
+  }
+
   /** {@link StreamCheck} shows that every receipt that is not reported as lost has its row. */
   private void checkReceipts(LossReport report, List<StreamRow> lostRows) {
     String newActive = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
@@ -337,6 +349,7 @@ public final class LossCheck {
       if (!suspensionEpochs.contains(report.epoch())
           && !lastCopyTimes.containsKey(report.epoch())
           && rows.hasApplied(newActive, row)
+          && !isLostByLaterRecovery(report, row)
           && !pair.hasRecovery(recovery ->
               recovery.cluster().equals(newActive)
                   && recovery.partition() == row.partition()
