@@ -71,16 +71,19 @@ The slice ran on one quiet machine of 32 cores, with TLS and the class archive. 
 | `44710f27` | 11.2; 10.3 | |
 | The JDK's AOT cache with method profiles, trained on this very restart | 10.9; 9.9 | **It lost.** The servers listened after 2.8 to 2.9 s, as with the archive, and C2 was as busy. |
 | Only the C1 compiler | 8.5 | A bound on what a cheaper warm-up can gain. It cannot be the default, and a JVM cannot turn C2 on later. |
-| **`BacklogRamp`, and subscriptions that wait for the leaders' replay** | 9.3; 9.6 | In a later series, and not separated from each other. |
+| `BacklogRamp`, and subscriptions that wait for the leaders' replay (`93a3fd02`) | 9.3; 9.6 | **Reverted**, see below. They ran in a later series, and not apart. A third run was cut off by its script's timeout, which a model had partly used. |
 
 The first three rows alternated. The AOT runs needed only `-XX:AOTCacheOutput` and `-XX:AOTCache` in `BATON_JAVA_OPTIONS`.
 
-Each client used to send its 90 or so waiting writes at once, so the last client's oldest write queued behind the newest writes of all others. After an outage of a whole cluster, each connection now starts with its four oldest,
-and adds one for each acknowledgement. The slowest writes then spent 0.4 to 0.8 s in the sockets, instead of 0.7 to 2.4. A wrong guess was that the preferred leaders wait for an election timeout after a crash; their campaign is only deferred.
+Each client sends its 90 or so waiting writes at once, so the last client's oldest write queues behind the newest writes of all others. With the ramp, each connection started with its four oldest after an outage of a whole cluster,
+and added one for each acknowledgement. The slowest writes then spent 0.4 to 0.8 s in the sockets, instead of 0.7 to 2.4. A wrong guess was that the preferred leaders wait for an election timeout after a crash; their campaign is only deferred.
+
+**The ramp broke a promise, and was reverted.** A reader showed that one partition which does not answer can hold the whole window: a write to a healthy partition of that server then waited 4.9 s. My own test had accepted up to 6.
+One slot per partition would move the problem to four such partitions, and no time was left to measure it. Writes that have waited for a tick would have to leave the window, but a cold server needs about as long to answer.
 
 ## What stands in the way
 
-**The target of 8 s is missed by about 1.5.** These are the two runs with the ramp. CPU is in cores of one server's six, from the threads' counters.
+**The target of 8 s is missed by 2 to 3, and by about 1.5 with the ramp.** These are the two runs with the ramp. CPU is in cores of one server's six, from the threads' counters.
 
 | seconds after the kill | phase | CPU | limit |
 | --- | --- | --- | --- |
@@ -94,7 +97,7 @@ and adds one for each acknowledgement. The slowest writes then spent 0.4 to 0.8 
 Every phase runs in cold code, and C2 takes two of the six cores throughout. No single part is over a quarter of the time. What could close the gap:
 
 - Replay the log up to a stored commit index during the disk check and the elections, for up to 1.5 s. It changes the recovery of Raft, so it was not tried this late.
-- Put the waiting look-ups in the ramp too. They now precede the oldest writes.
+- A ramp that no partition can block, with the waiting look-ups in it too. Or let the server order its inbox by the requests' timeouts.
 - Set up TLS beside the class resolution, for about 0.2 s. Two threads that initialize classes can deadlock.
 
 Clients with certificates of their own also cost a signature check each, which the JDK caches for a shared one. That was not measured.

@@ -98,33 +98,19 @@ class WriteCreditsTest {
   }
 
   @Test
-  void backlogOfAnOutageIsSentOldestFirstInAGrowingWindow() {
+  void unansweredBacklogOfAnOutageDelaysNoOtherPartition() {
     startRouter();
     stopServers(1, 2, 3);
-    var expectedPartitions = new ArrayList<Integer>();
-    for (int index = 0; index < 40; index++) {
-      submitWrites(pipelines.get(index % 10), 1);
-      expectedPartitions.add(3 * (index % 10));
-      fixture.scheduler.runFor(Duration.ofMillis(10));
-    }
-
+    submitWrites(pipelines.get(0), 20);
     server.setStopped(false);
-    fixture.scheduler.runUntil(() -> results.get(0).isDone());
+    fixture.scheduler.runUntil(() -> server.countOpenConnections() > 0);
+    // The first response is that to the ping.
+    server.droppedResponseCount = 21;
+    fixture.scheduler.runFor(Duration.ofMillis(10));
 
-    assertThat(listReceivedPartitions()).hasSize(4);
-    assertThat(fixture.measureSuccess(results.get(39))).isLessThan(Duration.ofMillis(10));
-    assertThat(listReceivedPartitions()).isEqualTo(expectedPartitions);
-  }
+    submitWrites(pipelines.get(1), 1);
 
-  @Test
-  void unansweredWritesHoldBackTheBacklogOnlyForALimitedTime() {
-    startRouter();
-    stopServers(1, 2, 3);
-    pipelines.subList(0, 40).forEach(pipeline -> submitWrites(pipeline, 1));
-    server.setStopped(false);
-    fixture.scheduler.runUntil(() -> !server.requests.isEmpty());
-    server.droppedResponseCount = 20;
-
-    assertThat(fixture.measureSuccess(results.get(39))).isLessThan(Duration.ofSeconds(6));
+    assertThat(fixture.measureSuccess(results.get(20))).isLessThan(Duration.ofMillis(10));
+    assertThat(results.get(0)).isNotDone();
   }
 }

@@ -239,9 +239,7 @@ public final class ProducerPipeline {
           // The response to the head continues the window.
           return;
         }
-        BacklogRamp ramp = next.connection().findBacklogRamp();
-        if ((ramp != null && !ramp.admitWrite(operation, pending.deadlineNanos))
-            || (bulk && !router.getBulkRamp().tryAcquire(operation, pending.write.rows().length()))
+        if ((bulk && !router.getBulkRamp().tryAcquire(operation, pending.write.rows().length()))
             || !next.connection().writeCredits.tryAcquire(operation)) {
           return;
         }
@@ -390,16 +388,11 @@ public final class ProducerPipeline {
     final boolean isHead;
 
     private final long id = attemptCount;
-    private final @Nullable BacklogRamp ramp;
 
     WriteAttempt(Route route, int index) {
       super(router, route, createRequest(route, index));
       pending = window.get(index);
       isHead = index == 0;
-      ramp = route.connection().findBacklogRamp();
-      if (ramp != null) {
-        ramp.recordAttempt();
-      }
     }
 
     boolean isCurrent() {
@@ -410,9 +403,6 @@ public final class ProducerPipeline {
     void onResponse(Message response) {
       receiveResponse(pending, this, route.writeEpoch(), response);
       route.connection().writeCredits.release();
-      if (ramp != null) {
-        ramp.recordResponse(response instanceof WriteResponse);
-      }
     }
   }
 

@@ -80,11 +80,6 @@ final class ServerConnection implements ConnectionListener {
   private List<ServerConnection> clusterConnections = List.of();
   private @Nullable Connection connection;
   private @Nullable RemoteLease lease;
-  private @Nullable BacklogRamp backlogRamp;
-
-  /** Whether all connections to the cluster have been down since this one was established. */
-  private boolean followsOutage;
-
   private boolean established;
   private boolean closed;
   private int sessionCount;
@@ -161,11 +156,6 @@ final class ServerConnection implements ConnectionListener {
       lease = new RemoteLease(this, scheduler);
     }
     return lease;
-  }
-
-  /** Returns null unless the backlog of an outage is being sent. */
-  @Nullable BacklogRamp findBacklogRamp() {
-    return backlogRamp;
   }
 
   String getAddress() {
@@ -292,9 +282,6 @@ final class ServerConnection implements ConnectionListener {
     if (connection == null) {
       return;
     }
-    if (backlogRamp != null && !backlogRamp.advanceTick()) {
-      backlogRamp = null;
-    }
     if (!transport.getGrants().equals(dialedGrants)) {
       requestRedial();
     }
@@ -401,8 +388,6 @@ final class ServerConnection implements ConnectionListener {
     if (!established && message instanceof LeaderUpdate) {
       established = true;
       sessionCount++;
-      backlogRamp = followsOutage ? new BacklogRamp(scheduler) : null;
-      followsOutage = false;
       recordLatency(scheduler.getNanoTime() - dialNanos);
       sendPing();
     }
@@ -438,10 +423,6 @@ final class ServerConnection implements ConnectionListener {
     problem = reason;
     boolean wasEstablished = established;
     established = false;
-    backlogRamp = null;
-    if (wasEstablished && clusterConnections.stream().noneMatch(other -> other.established)) {
-      clusterConnections.forEach(other -> other.followsOutage = true);
-    }
     if (!closed) {
       if (isCoveredByRelays()) {
         reconnectBackoff.skipToMaxDelay();

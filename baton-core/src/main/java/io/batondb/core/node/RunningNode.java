@@ -147,9 +147,7 @@ final class RunningNode {
     backups = new BackupService(shardContext, environment.backupStorage());
     shard = new Shard(shardContext, backups, registration, this::handleShardReport);
     subscriptionGate =
-        new SubscriptionGate(
-            environment.scheduler(),
-            () -> shard.getReplicas().stream().allMatch(SubscriptionGate::isStarted));
+        new SubscriptionGate(environment.scheduler(), () -> shard.countLeaderless() == 0);
     observer = new ServerObserver(context, shardContext, shard);
     reporter =
         new ServerReporter(environment, context, shardContext, shard, backups, observer, requests);

@@ -1,15 +1,13 @@
 package io.batondb.core.node;
 
-import io.batondb.core.partition.shard.Replica;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * Keeps the many clients of a starting server waiting until its replicas have leaders, and its own
- * have replayed their logs. A client sends its backlog once it has an answer, and refusing that
- * would delay the elections, the replay and the other clients' handshakes. See
- * journal/restart-storm.md.
+ * Keeps the many clients of a starting server waiting until its replicas have leaders. A client
+ * sends its backlog once it has an answer, and refusing that would delay the elections and the
+ * other clients' handshakes. See journal/restart-storm.md.
  */
 final class SubscriptionGate {
   /** The backlog of fewer clients delays nothing. */
@@ -19,25 +17,19 @@ final class SubscriptionGate {
   static final Duration TIMEOUT = Duration.ofSeconds(4);
 
   private final Scheduler scheduler;
-  private final BooleanSupplier areReplicasStarted;
+  private final BooleanSupplier hasAllLeaders;
   private final long deadlineNanos;
   private boolean started;
 
-  SubscriptionGate(Scheduler scheduler, BooleanSupplier areReplicasStarted) {
+  SubscriptionGate(Scheduler scheduler, BooleanSupplier hasAllLeaders) {
     this.scheduler = scheduler;
-    this.areReplicasStarted = areReplicasStarted;
+    this.hasAllLeaders = hasAllLeaders;
     deadlineNanos = scheduler.getNanoTime() + TIMEOUT.toNanos();
-  }
-
-  /** A follower's replay delays no client. */
-  static boolean isStarted(Replica replica) {
-    return replica.isLeader() ? replica.getLog().hasAppliedCurrentTerm() : replica.hasLeader();
   }
 
   /** Runs on every tick. Returns true once, when the start has ended. */
   boolean tryEndStart() {
-    if (started
-        || (scheduler.getNanoTime() < deadlineNanos && !areReplicasStarted.getAsBoolean())) {
+    if (started || (scheduler.getNanoTime() < deadlineNanos && !hasAllLeaders.getAsBoolean())) {
       return false;
     }
     started = true;
