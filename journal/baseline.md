@@ -47,3 +47,23 @@ The machine has 32 quiet cores and prepared memory. The baseline has no TLS, so 
 | bulk rows/s, of 15,000 offered | 15,000, 15,000, 15,000 | **9,050, 9,200, 9,450** |
 
 The clients are 70 ms from the Active for half of the time, which sets the p50. Loads now wait during each switchover, and here one began every 3 s.
+
+The same script against the previous release, on another such machine:
+
+| with TLS | `39e52b9` | `39dbd754` |
+| --- | --- | --- |
+| longest write wait, ms: median of the ten | 227, 230, 227 | 198, 201, 199 |
+| the worst, which was always the first | 338, 327, 368 | 248, 234, 229 |
+| write p50; p99, ms | 77, 75, 76; 191, 188, 191 | 77, 77, 76; 173, 174, 171 |
+| server CPU per row, µs | 110, 102, 105 | **111, 109, 104** |
+| bulk rows/s, of 15,000 offered | 15,000, 15,000, 15,000 | **9,050, 9,200, 8,900** |
+
+With switchovers, a row is no cheaper than in that release, and loads get 40% fewer rows. The same load without switchovers ran on another such machine, for 5 s after 26 s, with heaps of 2 GiB and no prepared memory or pinned cores.
+Then 100 clients wrote plain rows with 3,200 in flight, for 4 s after 4 s (`bench --rate max`).
+
+| without switchovers | `39e52b9` | `39dbd754` |
+| --- | --- | --- |
+| the slice: write p50; p99, ms | 7.1, 6.8, 7.1; 16.5, 13.7, 14.4 | 7.4, 7.6, 7.6; 15.4, 16.0, 14.3 |
+| its server CPU per row, µs; all bulk rows were taken | 87, 78, 81 | 71, 73, 72 |
+| plain writes at the highest rate, thousand/s | 242, 258, 263 | 266, 246, 258 |
+| their server CPU per row, µs | 40, 38, 36 | 34, 33, 33 |

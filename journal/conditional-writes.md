@@ -75,6 +75,11 @@ removed and added its entry twice, and created six capturing lambdas. Now a key 
 
 The unchanged code met the target on this machine, because its plain writes were slower than in the first measurement. Both rates were held down by [the batch interval](interval-bounds.md#a-busy-pair-waited-between-full-rounds).
 
+With that interval bounded, one run of seven rounds on `39dbd754` had medians of 152,000 patches (116,000 to 184,000) and 264,000 plain writes (150,000 to 345,000). That is **0.58, so the target is met**, on a machine that met it before too.
+
+**Plain writes against `39e52b9`.** After 30 s of other load, they have [the same rate for about 10% less CPU](baseline.md#the-slice). On a new pair with 16 partitions they are slower: from 12 to 17 s of its first load, `18cb5300` reached
+221,000, 278,000 and 292,000 a second, against 227,000, 296,000 and 320,000. The Standby's longer warm-up runs then, which is the likely cause, but was not isolated. With 100 in flight, just afterwards, it reached 30,000, 39,000 and 44,000 against 42,000, 45,000 and 38,000.
+
 ## Next steps
 
 - The Standby's warm-up runs no update, so the first ones after a switchover run in the interpreter.

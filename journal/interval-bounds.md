@@ -45,4 +45,7 @@ The trials often miss this case. A likely reason, which was not traced: a window
 | one of three, on the slice | 18,000 | 21 ms |
 | one of 40, at four times the full load | 70,000 | 24 ms, so it has no effect |
 
+**Its own gain is not established.** On 32 cores, plain and partial writes had medians of 235,000 and 140,000 a second without the bound, and 264,000 and 152,000 with it. But those were different machines and commits, and the ranges overlap.
+On four saturated cores with one server, two alternating runs each showed no difference above the noise: 146,000 to 180,000 plain writes with it, and 127,000 to 214,000 without.
+
 Longer trial windows were not built: an open loop pays for each trial with a window of small batches, and most on a starved server.
