@@ -1,7 +1,7 @@
 # The audit of the whole round
 
 An independent auditor (a model) that wrote none of BatonDB recorded what real clients sent and got back while real processes failed, and checked that with its own checker.
-The tools are in [baton-verification/audit](../baton-verification/audit/README.md), and one command repeats a run.
+The tools are in `baton-verification/audit`, and one command repeats a run.
 
 **It found no lost write and no wrong answer**, also in the repetition after the last change of the protocol. It found one [loss of availability](#findings), which is open.
 
@@ -42,7 +42,7 @@ A wrong feed cannot pass, because it would not explain the receipts, the reads o
 ### The checker can fail
 
 `plant.py` planted 23 kinds of errors in the history of seed 1, and two later ones in that of seed 101. Each was reported under the expected rule.
-A build of `e18275be` with three [mutations](../baton-verification/mutations) then ran for 3.5 minutes, with seed 3, and had 2,261 violations. They include those to be expected of each:
+A build of `e18275be` with three patches of `baton-verification/mutations` then ran for 3.5 minutes, with seed 3, and had 2,261 violations. They include those to be expected of each:
 
 | mutation | reported |
 | --- | --- |
