@@ -35,6 +35,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Starved client machines](generator-cost.md)
 - [Earlier runs on separate machines](sizing-runs.md)
 - [The round's last runs at full size](full-size-final.md)
+- [The audit of the whole round](audit-final.md)
 - [Measurements of single features](feature-measurements.md)
 
 ### Roles, leases and time
@@ -56,6 +57,7 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [The order of the held writes](backlog-order.md)
 - [Young collections in a switchover's pause](collections-in-a-pause.md)
 - [The promotion's commit at full size](role-store-commit.md)
+- [Leaderships that move just before the fence](moves-before-the-fence.md)
 
 ### Requests
 
