@@ -15,6 +15,17 @@ The era's first entry is a suspension in the current epoch, which that report di
 
 **Test:** Seed 4001016 of `SeedRegressionTest` fails without the fix.
 
-**What remains:** Only the leader that has appended the suspension knows that an era is due. If it is paused first, its successor asks for the report, and the era begins when the old leader resumes. That
-gives a second report, which covers no write (`RepeatedRestoreScenarioTest#leaderThatIsPaused*`, expected to fail). By the code, no era begins at all if that leader never resumes.
-The next step is to derive the need from the log: a suspension whose entry is in the current era. It was found too late in the round to change the protocol.
+## A leader that ends before its era
+
+Only the leader that had appended the suspension knew that an era was due. If it was paused first, its successor asked for the report, and the era began when the old leader resumed, with a second report (seed 15002878).
+
+**Wrong guess:** That was first listed as a harmless known issue. A second reader (a model) then showed that no era began at all if the leader was killed. A server that returned with about 200 more terms was
+elected, and writes that were saved after the repair were lost without a report. It needed two disks and the role store from one backup.
+
+**Fix:** A new leader begins the era if its own cluster's stream has an unreported suspension, and no era is known to have begun with it or since. The reader's six failing cases pass.
+
+**Cost:** No format has changed, so a replica that has its suspension from a checkpoint or a snapshot does not know of an era, and begins another. If the report commits at that moment, a second one follows.
+
+**What remains, by the code:** A log that is older than its own cluster's activation is excluded, as are a failover and a recovery. Storing the term with the suspension would remove the cost above.
+
+**Tests:** `RepeatedRestoreScenarioTest#successorOf*` and `#leaderThatIsPaused*`.

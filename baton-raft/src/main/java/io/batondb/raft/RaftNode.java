@@ -167,6 +167,11 @@ public final class RaftNode {
     roles.beginEra();
   }
 
+  /** Returns whether the current term is in a later era than {@code term}. */
+  public boolean hasBegunEraAfter(long term) {
+    return Eras.isInLaterEra(getTerm(), term);
+  }
+
   /** Continues in the next term, so that the present leader needs a new election. */
   public void advanceTerm() {
     roles.advanceTerm();

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 
 /** A second fault meets the repair of an Active whose disks have been restored. */
 class RepeatedRestoreScenarioTest {
+  private static final long TERMS_PER_ERA = 1_000_000_000;
+
   @SeededTest
   void copyFromBetweenAReportAndItsActivationWaitsForTheStandby(long seed) {
     Simulation simulation = restoreActive(seed);
@@ -44,7 +46,6 @@ class RepeatedRestoreScenarioTest {
 
   /** The pause must precede the leader's next tick, which depends on the seed. */
   @Test
-  @ExpectedFailure("has had no failover, recovery or restore since its last report")
   void leaderThatIsPausedBeforeItsNewEraCausesNoSecondReport() {
     for (long seed = 1; seed <= 10; seed++) {
       Simulation simulation = restoreActive(seed);
@@ -57,6 +58,22 @@ class RepeatedRestoreScenarioTest {
       pause.cancel();
       simulation.runFor(Duration.ofSeconds(5));
 
+      assertThat(simulation.getPair().getLossReports()).hasSize(1);
+    }
+  }
+
+  /** Otherwise a server that returns with the lost entries and a higher term could be elected. */
+  @Test
+  void successorOfALeaderThatIsKilledBeforeItsNewEraBeginsOne() {
+    for (long seed = 1; seed <= 6; seed++) {
+      Simulation simulation = restoreActive(seed);
+      simulation.runUntil("a suspension was applied", () -> !listSuspended(simulation).isEmpty());
+
+      listSuspended(simulation).getFirst().kill();
+      Scenario.writeToEveryPartition(simulation);
+
+      assertThat(Scenario.getStatus(simulation).getCluster(EAST).partitions().getFirst().term())
+          .isGreaterThan(TERMS_PER_ERA);
       assertThat(simulation.getPair().getLossReports()).hasSize(1);
     }
   }

@@ -60,6 +60,10 @@ public final class AppliedLog {
 
   private PartitionState state = new PartitionState();
   private @Nullable Suspension suspension;
+
+  /** The term of the entry before the last suspension, or a later one after a restart or a copy. */
+  private long termBeforeSuspension;
+
   private long appliedIndex;
   private long appliedTerm;
   private long checkpointedIndex;
@@ -113,6 +117,7 @@ public final class AppliedLog {
       state = checkpoint.state();
       recoveredIndex = Math.max(recoveredIndex, checkpoint.recoveredIndex());
       suspension = checkpoint.suspension();
+      termBeforeSuspension = appliedTerm;
       rowStore.releaseRecoveredState(groupId);
       raft.reportCommitted(new LogPoint(appliedIndex, appliedTerm));
     }
@@ -276,6 +281,11 @@ public final class AppliedLog {
         : null;
   }
 
+  /** Returns whether an era is known to have begun with the last suspension, or after it. */
+  public boolean hasEraSinceSuspension() {
+    return raft.hasBegunEraAfter(termBeforeSuspension);
+  }
+
   public long getAppliedIndex() {
     return appliedIndex;
   }
@@ -404,6 +414,9 @@ public final class AppliedLog {
         missedInstall = new MissedInstall(entry.index(), command);
         break;
       }
+      if (command instanceof LocalCommand.Suspend) {
+        termBeforeSuspension = appliedTerm;
+      }
       appliedIndex = entry.index();
       appliedTerm = entry.term();
       if (command != null) {
@@ -499,6 +512,7 @@ public final class AppliedLog {
       EncodedState encodedState,
       @Nullable Suspension senderSuspension) {
     suspension = senderSuspension;
+    termBeforeSuspension = point.term();
     recoveredIndex = Math.max(recoveredIndex, senderRecoveredIndex);
     appliedIndex = point.index();
     appliedTerm = point.term();

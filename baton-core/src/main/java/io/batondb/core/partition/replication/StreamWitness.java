@@ -65,6 +65,26 @@ public final class StreamWitness {
     fetchedAtNanos = startNanos;
     restart = remote.getRestartState();
     restart.recordLeadership();
+    eraDue = hasPredecessorMissedEra();
+  }
+
+  /**
+   * Returns whether a leader has suspended this cluster's own stream, and has ended before its new
+   * era. A failover's report and a recovery's incarnation need none.
+   */
+  private boolean hasPredecessorMissedEra() {
+    Suspension suspension = log.findSuspension();
+    RoleEntry role = log.getHead().role();
+    PartitionRecovery recovery =
+        context.getView().findRecovery(context.getCluster(), log.getPartition());
+    return suspension != null
+        && !log.hasEraSinceSuspension()
+        && context.getRole().isOwner()
+        && role.cluster().equals(context.getCluster())
+        && !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER)
+        && (recovery == null || recovery.epoch() < role.epoch())
+        && coverage.hasAllReportsAfter(suspension.epoch())
+        && !coverage.isReported(suspension);
   }
 
   /** Runs before the leader's first append, after each progress report, and on every tick. */
