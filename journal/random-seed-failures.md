@@ -39,6 +39,7 @@ output, until the cause was seen. Each cause then got a scenario, which was seen
 | 14003899, `dbfb87f` | One wait caused two reports. | The same write had the pair's epoch, and not the wait's. A lagging replica heard of the wait after its report, and crashed. | It has the wait's epoch. | `DiscardedWitnessScenarioTest#replicaThatLags*` |
 | 15003456, `42c3eb2` | **A strong read returned an old row,** and the streams forked. | Disks were copied between a loss report and its activation, and restored later. Their stream's epoch was still below that report's, so the report passed for the operator's consent to continue without the Standby. | Only a report after the wait's own epoch ends it. A discard during that wait also replaces a suspension that is reported already; that part was found by reading, and has no test. | `RepeatedRestoreScenarioTest#copyFromBetween*` |
 | 15002878, `42c3eb2` | One restore caused two reports with the same cut. | The leader was paused between its suspension and [its new era](report-precedes-new-era.md). Its successor got the report, and it began the era when it resumed. | The successor begins the era. | `RepeatedRestoreScenarioTest#leaderThatIsPaused*` |
+| 16009304, `39dbd75` | A consumer whose cursor had expired got `UNAVAILABLE` for ever. | Its cached leader had been drained, and had no replica. The cursor expires only if every server that is asked lacks the log. | The refusal of a server outside the placement counts too. | `ChangeFeedScenarioTest#cursorExpiresAlthough*` |
 | 126, with all features | A recovery never ended. | Its empty seed was on a draining server, and the balancer moved it before the replica existed. A partition without joining servers counted as one that shrinks. | The placement of a partition under recovery stays. | `RecoveryScenarioTest#drainDoesNotMove*` |
 | 1052, with all features | A backup never continued after a gap. | Wrong clocks moved the leadership every 10 s, and each one began the wait for the other cluster's leader again. | The server keeps the start of that wait. | `BackupScenarioTest#backupContinuesAfterAGap*` |
 | 197 and 265, with all features | A consumer got `UNAVAILABLE` until the test ended. | Its cursor was far beyond a stream that `recover --allow-empty` had emptied, which looked like a replica that is behind. | A later record that still precedes the cursor gives `CONFLICT`. | `ChangeFeedScenarioTest#cursorBeyond*` |

@@ -193,7 +193,7 @@ public final class ChangeRead {
     response
         .thenAccept(message -> {
           timer.cancel();
-          receiveResponse(requested, message);
+          receiveResponse(serverId, requested, message);
         })
         .exceptionally(failure -> {
           page.completeExceptionally(Futures.unwrapFailure(failure));
@@ -201,13 +201,13 @@ public final class ChangeRead {
         });
   }
 
-  private void receiveResponse(List<PartitionRead> requested, Message message) {
+  private void receiveResponse(int serverId, List<PartitionRead> requested, Message message) {
     pendingCount--;
     if (message instanceof ChangeRequest.Response response) {
       settings.reserveBytes().accept(response.countPageBytes());
       catalogVersion = Math.max(catalogVersion, response.catalogVersion());
       for (int index = 0; index < requested.size(); index++) {
-        recordResult(requested.get(index), response.results().get(index));
+        recordResult(serverId, requested.get(index), response.results().get(index));
       }
     } else if (message instanceof Failure failure) {
       lastError = failure.message();
@@ -220,14 +220,23 @@ public final class ChangeRead {
     }
   }
 
-  private static void recordResult(PartitionRead partition, Result result) {
+  private void recordResult(int serverId, PartitionRead partition, Result result) {
     if (result.status() == Status.READ) {
       partition.result = result;
       partition.position = result.next();
     } else if (result.status() == Status.TRUNCATED) {
       partition.truncatedCount++;
       partition.firstLogPosition = Math.min(partition.firstLogPosition, result.next().position());
+    } else if (!isPlaced(serverId, partition.position.partition())) {
+      // A former leader stays in the router's cache after its replica has been deleted.
+      partition.truncatedCount++;
     }
+  }
+
+  private boolean isPlaced(int serverId, int partition) {
+    PairView view = Objects.requireNonNull(router.getView());
+    return view.roles().roles().keySet().stream()
+        .anyMatch(cluster -> view.topology().getReplicas(cluster, partition).contains(serverId));
   }
 
   /** A partition that no replica serves delays only a page without changes. */

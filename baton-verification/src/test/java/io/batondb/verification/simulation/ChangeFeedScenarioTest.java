@@ -14,6 +14,7 @@ import io.batondb.client.ClientCore;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Router;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -260,6 +261,38 @@ final class ChangeFeedScenarioTest {
                     .filter(change -> change.version() > retainedMicros - 2_000_000)
                     .toList()));
     assertCopy(startConsumer(ChangeOptions.DEFAULT.withStart(ChangeOptions.Start.COPY)));
+  }
+
+  @SeededTest
+  void cursorExpiresAlthoughTheCachedLeaderHasBeenDrained(long seed) {
+    startSimulation(
+        seed,
+        new DeploymentSettings(
+            4,
+            1,
+            1,
+            1,
+            Duration.ofMillis(35),
+            4 << 20,
+            Scenario.checkpointEvery(Duration.ofMillis(300))),
+        Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(1));
+    String cursor = readPage(ChangeOptions.DEFAULT).getCursor();
+    simulation.runFor(Duration.ofSeconds(20));
+    stopWrites();
+    var _ =
+        simulation
+            .getNetwork()
+            .dropMessages((destination, message) ->
+                destination.getSite().equals("office") && message instanceof LeaderUpdate);
+    simulation.awaitResult(
+        simulation
+            .getOperator()
+            .drainServer(simulation.getPair().getReplicas(EAST, 0).getFirst().toString()));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThatThrownBy(() -> readPage(ChangeOptions.DEFAULT.withCursor(cursor)))
+        .hasMessageContaining("the cursor has expired");
   }
 
   /** The log is truncated several times a second until the feed is added. */
