@@ -62,8 +62,9 @@ Writes include refused ones and failed conditions. "Lost" are the acknowledged c
 | 5 | `e14a6eb6` | data of `4a102f6`; 4 + 4 servers | 55,799 | 20,106 | 13 | 2; 0 | 3; 2,035 | 3 | 0 |
 | 6 | `e14a6eb6` | data of `2edc4e6`; 4 + 4 servers; TLS | 57,351 | 24,570 | 19 | 5; 1 | 0 | 2 | 0 |
 | **101** | **`39dbd754`**, the measured commit | TLS | 387,159 | 158,638 | 72 | 7; 2 | 2; 5,106 | 5 | 0 |
+| **102** | **`651da40f`** mixed with `44710f27` | data of `39e52b9` | 306,134 | 127,535 | 71 | 11; 0 | 4; 5,328 | 3 | 0 |
 
-Seed 101 had 56 whole and 4 incremental file copies. 385 of its CQL writes timed out, and at least 41 of those were applied, each before any later write.
+`651da40f` reverts a ramp in the clients and follows the measured commit, so the last run used it. Seed 101 had 56 whole and 4 incremental file copies. 385 of its CQL writes timed out, and at least 41 of those were applied, each before any later write.
 
 The repetition did not write data with `4a102f6` and `2edc4e6` again; `DataFixtureTest`, which opens the data of all three releases, passed at `39dbd754`.
 
