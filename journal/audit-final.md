@@ -106,6 +106,7 @@ The proxy of `local up` delays its dial by a handshake, which probably hides thi
 - CQL's prepared statements and paging, other drivers, and a delay between a driver and its server, which the deadline does not cover.
 - Conditions on tags, and conditional or partial writes with a version column. After a replay, a key with a lost conditional write may have any of its lost or stored rows.
 - Raising the feature level between two builds that differ in it. Both mixed builds support level 2.
+- Changes of the product after `651da40f`, such as `f4f7860f` and `b3135b37`.
 
 ## Next steps
 
