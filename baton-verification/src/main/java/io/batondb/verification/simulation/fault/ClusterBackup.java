@@ -133,7 +133,9 @@ public final class ClusterBackup {
    * untrusted, and the operator answers NO_QUORUM as the runbook says.
    */
   private void recoverIfDetected(Deployment deployment, BooleanSupplier isReported) {
-    if (isReported.getAsBoolean()) {
+    // A failover's report may precede the start of the restored servers.
+    if (isReported.getAsBoolean()
+        && (pair.findOfflineCluster() == null || copies.stream().allMatch(copy -> copy.server().isReady()))) {
       return;
     }
     if (copies.stream().filter(Copy::isUntrusted).count() < 2) {
