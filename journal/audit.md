@@ -498,3 +498,15 @@ A developer (a model) who had written none of these read them.
 | `ResumeCheck` | Its conditions hold. Distrusting every stop beside a `ResumeState` was [a regression](restart-without-role-store.md#a-stop-of-all-servers-during-the-outage), which is fixed. |
 | `restore --revert-load`, `30aa714` | The order of reverts is right while the history lists them. It did not notice a history that had dropped a revert, or a load's rows that a replay had restored under another producer. |
 | `957f03a`, `8f63481`, `650f33a` | No check is weaker. The first restores the earlier queries, the second names who refuses, and the third only waits for a request that it had started. |
+
+## The reproduction scripts at the round's end
+
+All 96 scripts passed, and none showed its bug. They ran with the adaptations listed above, and the three that send frames used the current formats, and got their refusal or their subscription.
+
+| release | scripts |
+| --- | --- |
+| `da08f1f` | 85 passed. Eleven failed in their set-up: three lacked the previous release, another member led in `member-synchronization-faults`, and the other seven ran while another test suite used the same ports and the disk had been full. |
+| `42c3eb2` | Ten of those passed, with `4a102f6` as the previous release. Another member led again. |
+| `39dbd75` | The 34 about disks, restores, recoveries and clocks passed, `member-synchronization-faults` too. So did the seven outage scripts, unchanged. |
+
+None ran after the fix of [the missing era](report-precedes-new-era.md#a-leader-that-ends-before-its-era).

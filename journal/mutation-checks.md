@@ -72,5 +72,5 @@ They had also run on c84b289, each with one to three scenario classes and 30 see
 
 ## All 28 patches on the round's last commits
 
-Each was caught on `dbfb87f`. To fit a saturated machine, only the patched files were compiled, in front of the commit's classes. The related scenario classes then ran until the first failure, and after them up to 100 seeds.
+Each was caught on `dbfb87f`, and again on `39dbd75`. To fit a saturated machine, only the patched files were compiled, in front of the commit's classes. The related scenario classes then ran until the first failure, and after them up to 100 seeds.
 No test on real processes ran. The scenarios of its area missed `ignore-other-cluster-witnesses`, which seed 29 of `DISK` caught, and `gateway-hides-attempt`, which seed 27 with all accidents caught.

@@ -77,6 +77,7 @@ Each check was changed only as far as the cause requires.
 | 9604226, `7dc9cba` | A seed applied such entries, and then installed the other cluster's snapshot before any new record. They were never in a stream. | `UnreportedLossCheck` omits exactly those rows, so it also fails a read that returns one. | none |
 | 14000747, `dbfb87f` | A server whose address had been moved refused its start before it had a view, because the role store was down. The simulator expected that exit only with a view. | It accepts that one exception without a view, for the same servers. | none |
 | 16002697, `39dbd75` | A recovery that empties the new Active lowers the cut of a failover's report that is not final. The check expected that only within the failover's epoch, and a restart had begun another. | `LossCheck` accepts a row below such a cut if the recovered cluster's own later report covers it. | none |
+| 17000077, near `b3135b3` | Restored disks were found to be old only after a failover's report, when the simulated operator had stopped watching them. The product rightly waits for `recover`. | While a cluster is Offline, it watches until those servers are ready. | none |
 | 408, near `4cc225c` | A witness whose address the operator has moved cannot be asked. | `RestoredDiskCheck` omits it. | none |
 
 Later, the checks were narrowed again. An overruled entry must precede a restore, `LoadOrderWorkload` draws far-future versions while the time is confirmed, and the faults include block images that the record
@@ -115,19 +116,24 @@ Every sweep used seeds that no earlier one had. A count with a tilde is that of 
 | `f22f283` | 12,000 | 4 | 3,000 | 1 |
 | `6ab47c3` | 6,000 | 4 | 2,000 | 0 |
 | `7dc9cba` | 6,000 | 2 | 2,000 | 0 |
+| `44710f2` | ~2,600 | 0 | | |
+| `da08f1f` | 5,000, and a part of the next 5,000 | 1 | | |
+| near `e2839ce` | 400, with all features | 0 | | |
+| `dbfb87f` | 5,000, and ~1,800 | 2 | | |
+| `42c3eb2` | 5,000 | 2 | | |
+| **`39dbd75`** | **10,000** | **2** | **10,000** | **0** |
+| near `b3135b3` | ~1,900 | 1 | | |
 
-The goal of 20,000 passing seeds on one commit was not reached: the machine ran 2 to 10 seeds per second, and the protocol kept changing. The rate with accidents was 2 in 5,000 at the last complete sweep, and
-nearly every failure had a cause of its own, so more seeds will find more. The sweeps from `3f07856` on failed 8 of about 20,000, each with its own cause, and half of them in the product.
-Six threads run 2,000 seeds in 5 to 7 minutes, so 20,000 need an hour on a commit that no longer changes.
+**The goal of 20,000 passing seeds on one commit was not reached: 19,998 passed on `39dbd75`.** One failure was a wrong check, and the other a wrong error of the change feed. Both are fixed, but no sweep of that size followed.
+The sweeps from `44710f2` on failed 8 of about 33,000 seeds with accidents, five of them in the product, and each passes with its fix. No seed without accidents has failed since `f22f283`.
+Nearly every failure has a cause of its own, so more seeds will find more. Sixteen threads run 20,000 seeds in 22 minutes.
 
 Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 6400451. They were not replayed.
 
 **Next.**
 
-- Freeze the protocol for an hour, and sweep that commit. Fourteen threads run 3,000 seeds with accidents in 4.5 minutes.
-- Diagnose seed 9604593.
-- Seeds 9404451 and 9604226 need checks that tell the two sides of a fork apart, instead of one cut.
-- Give the cursor of a `copy` a checksum, so that a recovery during the copy cannot go unnoticed.
+- Sweep a commit that no longer changes, until 20,000 seeds pass. At 1 failure in 4,000 seeds with accidents, that takes several rounds of fixes.
+- Four of the last five bugs of the product were in the repair after restored disks and the wait for the Standby. Sweep `ROLLBACK`, `DISK` and `BIT_FLIP` by themselves, and pause or kill a leader at each step of the repair.
 - Two servers with wrong clocks pass a leadership back and forth every 10 s.
 
 ## The simulator's speed

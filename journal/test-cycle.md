@@ -132,6 +132,14 @@ No test, limit, timing or seed has changed, and `.ci/run` runs all of them.
 | `-XX:PerMethodTrapLimit=0` against recompilations | C2 80 s instead of 135, but the code was slower by more than that. |
 | A profile of 1,200 seeds | Flat again: interface dispatch 9%, JSON 10%, the event queue 4%. |
 
-**Result: 15 minutes 1 s and 26.1 CPU minutes at `dbfb87f`,** against 26 minutes 51 s and 35.5.
+| commit | time on two cores | CPU minutes |
+| --- | --- | --- |
+| `ebaf0be` | 26 min 51 s | 35.5 |
+| without the formatter's and the last three tests' move, and with the failover test | 16 min 36 s | 28.8 |
+| `dbfb87f` | 15 min 1 s | 26.1 |
+| `9153659`, with four JVMs for `baton-storage` | **13 min 3 s** | 23.6 |
+
+Each is one run, and the other cores were less busy during the last. **The 5 minutes on 32 cores are not shown.** The only run took 8 min 48 s, inside `.ci/run` at a load average of 170, and `baton-storage` had
+2 min 56 s of it, with two JVMs. That `.ci/run` took 19.6 minutes.
 
 **Next.** Most of a short process test is the start of 16 JVMs, which a class archive would shorten. `baton-storage` is the longest step before the simulator, and grows with each model test.

@@ -135,7 +135,8 @@ public final class ClusterBackup {
   private void recoverIfDetected(Deployment deployment, BooleanSupplier isReported) {
     // A failover's report may precede the start of the restored servers.
     if (isReported.getAsBoolean()
-        && (pair.findOfflineCluster() == null || copies.stream().allMatch(copy -> copy.server().isReady()))) {
+        && (pair.findOfflineCluster() == null
+            || copies.stream().allMatch(copy -> copy.server().isReady()))) {
       return;
     }
     if (copies.stream().filter(Copy::isUntrusted).count() < 2) {
