@@ -41,3 +41,5 @@ With two of eight servers starved on one machine, one run each showed no differe
 
 - The remaining 53 + 45 ms between the median and the last server are stalls that begin during the pause. Only leaders that need no particular server would avoid them.
 - After the rounds' timeout of 2.5 s, the fence still follows no complete round.
+- Repeat the switchover from 40 s of lag on a quiet machine. Three runs of `39dbd754` at 4% of the peak, on six contended cores, ended 52 to 62 s after the heal without a failed write.
+  They refused writes for 156 to 388 ms, and the one whose wait is known had 475 ms, with the clients on the capped link. They neither confirm nor refute the 300 ms.
