@@ -142,3 +142,26 @@ So there is no large cost left but the packet of each request. The comparison's 
 | seconds for which the vCPUs waited for the host | 2; 10; 9 | 128; 9; 0 | |
 
 The first run of the new code had a starved host. The p50 follows the CPU per row, which includes the compilers and the scratch pair this early. Whether the new code only warms up more slowly was not measured.
+
+## The comparison with peers, on `39dbd754`
+
+`benchmarks/peers` ran with `TLS=on CONNECTION_COUNT=2` on 16 cores of a quiet machine, with the peers first. There was time for two rounds instead of three, and the second had only these workloads.
+BatonDB's second round had a starved host: its vCPUs waited 139 s, against at most 5 in the others. No request failed, and no answer was wrong.
+
+| per s | BatonDB | peer | ratio | target |
+| --- | --- | --- | --- | --- |
+| single rows, 4,000 clients, 8,192 in flight; PostgreSQL on 256 connections | 152,418; 108,139 | 32,203; 42,258 | **4.7; 2.6** | 6: missed |
+| the same with 32,768 in flight, at a p50 of 123 ms instead of 50 | 238,355 | 32,203 | 7.4 | another workload |
+| single rows, 256 clients | 224,056; 153,927 | 32,203; 42,258 | 7.0; 3.6 | |
+| single rows, 4 clients, 16,384 in flight | 555,881 | 32,203; Cassandra 26,422 | 17.3; 21.0 | |
+| look-ups, 8,192 in flight at a p50 of 17 to 28 ms; PostgreSQL with 64, at 0.5 | 437,850; 267,999 | 123,446; 142,206 | **3.5; 1.9** | 1.5: met |
+| look-ups, 64 in flight on both | 30,214 | 123,446 | 0.24 | |
+| bulk rows | 1,025,638 | 274,747; Cassandra 149,622 | 3.7; 6.9 | |
+| CQL, single rows; Cassandra | 243,622 | 26,422 | 9.2 | 5: met |
+| CQL, look-ups, 512 in flight | 102,444 | 34,475 | 2.97 | 3: just missed |
+| CQL, look-ups, 2,048 in flight | 138,706 | 35,946 | 3.9 | 3: met |
+
+- With 4,000 clients, a row took 55 µs in the servers and 43 in the generator, which is 15 of the 16 cores. With four times as many in flight, requests share packets, and it took 36 and 28.
+- PostgreSQL's look-ups reached 305,776 on another day without TLS. Against that, the ratios are 1.4 and 0.9.
+- The longest write wait in a switchover, with 64 clients and 5,000 rows/s: 257 ms in PostgreSQL's one scripted switchover, without a delay between its sites. BatonDB had **910**, 204, 192, 192 and 206 with 70 ms between them, in the starved round. The first was not examined.
+- Not run: PostgreSQL with 4,000 writers through PgBouncer.
