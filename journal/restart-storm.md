@@ -141,7 +141,8 @@ So there is no large cost left but the packet of each request. The comparison's 
 | server µs per row | 96; 106; 94 | 168; 147; 120 | |
 | seconds for which the vCPUs waited for the host | 2; 10; 9 | 128; 9; 0 | |
 
-The first run of the new code had a starved host. The p50 follows the CPU per row, which includes the compilers and the scratch pair this early. Whether the new code only warms up more slowly was not measured.
+The first run of the new code had a starved host. The p50 follows the CPU per row, which includes the compilers and the scratch pair this early.
+Measured 26 to 31 s after the start, with 300 clients, **the target is met**: 7.1, 6.8 and 7.1 ms on `39e52b9` against 7.4, 7.6 and 7.6 on `39dbd754`, at 78 to 87 µs per row against 71 to 73.
 
 ## The comparison with peers, on `39dbd754`
 
