@@ -63,8 +63,9 @@ Writes include refused ones and failed conditions. "Lost" are the acknowledged c
 | 6 | `e14a6eb6` | data of `2edc4e6`; 4 + 4 servers; TLS | 57,351 | 24,570 | 19 | 5; 1 | 0 | 2 | 0 |
 | **101** | **`39dbd754`**, the measured commit | TLS | 387,159 | 158,638 | 72 | 7; 2 | 2; 5,106 | 5 | 0 |
 | **102** | **`651da40f`** mixed with `44710f27` | data of `39e52b9` | 306,134 | 127,535 | 71 | 11; 0 | 4; 5,328 | 3 | 0 |
+| **103** | **`5f42c01a`**, after two more fixes | 2 minutes | 59,772 | 22,428 | 20 | 7; 0 | 2; 1,782 | 3 | 0 |
 
-`651da40f` reverts a ramp in the clients and follows the measured commit, so the last run used it. Seed 101 had 56 whole and 4 incremental file copies. 385 of its CQL writes timed out, and at least 41 of those were applied, each before any later write.
+`651da40f` reverts a ramp in the clients and follows the measured commit, so seed 102 used it. Seed 101 had 56 whole and 4 incremental file copies. 385 of its CQL writes timed out, and at least 41 of those were applied, each before any later write.
 
 The repetition did not write data with `4a102f6` and `2edc4e6` again; `DataFixtureTest`, which opens the data of all three releases, passed at `39dbd754`.
 
@@ -106,7 +107,7 @@ The proxy of `local up` delays its dial by a handshake, which probably hides thi
 - CQL's prepared statements and paging, other drivers, and a delay between a driver and its server, which the deadline does not cover.
 - Conditions on tags, and conditional or partial writes with a version column. After a replay, a key with a lost conditional write may have any of its lost or stored rows.
 - Raising the feature level between two builds that differ in it. Both mixed builds support level 2.
-- Changes of the product after `651da40f`, such as `f4f7860f` and `b3135b37`.
+- Changes of the product after `5f42c01a`. The fixes `f4f7860f` and `b3135b37` had only seed 103, which was not aimed at them.
 
 ## Next steps
 
