@@ -48,7 +48,7 @@ The alias depends on gocql's internals. A release without them falls back on tha
 
 ## Speed
 
-[The comparison](../docs/peers.md#through-cassandras-driver) has the final rates. These are single runs on 16 cores with TLS, in thousands per second.
+[The comparison](../docs/performance.md#other-databases) has the final rates. These are single runs on 16 cores with TLS, in thousands per second.
 
 | connections per server | requests in flight | writes | writes, merged per iteration of the loop | look-ups |
 | --- | --- | --- | --- | --- |
@@ -61,13 +61,12 @@ The alias depends on gocql's internals. A release without them falls back on tha
   convoy through these stages, so the rate is 512 divided by the sum of their times.
 - At 2,048 the CQL thread is busy for 89%. Of its Java samples, 44% were converting rows, 21% encoding the response, and 10% decoding and binding the request.
   A heap buffer for the responses lowered the 21% to 16%.
+- **One buffer for a result's cells** replaced an object for each cell, which the library's codec needs. With `CONNECTION_COUNT=2`, TLS and 2,048 in flight, three alternating runs
+  gave 123,400 to 128,100 look-ups/s before (`bdda99a7`) and 137,500 to 141,400 after (`6a3484fc`), at 51-55 and 47-51 µs. One connection had reached 113,000 to 118,000, on another machine.
 
 ## Next steps
 
 - A write that waits between the driver and its server, or whose server crashes, can still follow the next one. Only the driver's own timestamp could order those.
-- Look-ups reach 2.6 to 2.9 times Cassandra's rate, against a target of 3. The driver's three threads then take 2.8 cores, so run both systems with `CONNECTION_COUNT=2` first.
-  The rates precede the deadline of writes.
-- The deadline has no simulator scenario, and no test in which a paused leader resumes as the leader.
 - One thread serves about 40,000 look-ups or 115,000 writes a second. A server with many cores needs several, each with its own `Backend`.
 - Nothing was measured at full size. Above five servers, a port sends through a gateway until it is busy, which was tried only with six.
 - A contact point stays in its drivers' lists, so few contact points get more load than the others.
