@@ -35,6 +35,8 @@ A file describes the commit that it was written for. The [manual](../README.md#d
 - [Starved client machines](generator-cost.md)
 - [Earlier runs on separate machines](sizing-runs.md)
 - [The round's last runs at full size](full-size-final.md)
+- [Earlier runs on one machine, with their targets](earlier-performance.md)
+- [Earlier comparisons with Cassandra and PostgreSQL](earlier-peers.md)
 - [The audit of the whole round](audit-final.md)
 - [Measurements of single features](feature-measurements.md)
 

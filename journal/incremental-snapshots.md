@@ -60,5 +60,5 @@ The receiver allows up to 8 pages. A timeout would resend pages that only wait b
 pages on their connection instead, as in the stream. A slot is free once its last page is sent, which hides the two round trips
 with which the next transfer starts.
 
-[Performance](../docs/performance.md#maintenance) has the measurements. The changes were measured together, and not each by itself.
+[Performance](earlier-performance.md#maintenance) has the measurements. The changes were measured together, and not each by itself.
 The rewind's stall was not measured again: a test shows that it opens no view.

@@ -120,5 +120,5 @@ On the Standby, probes and heartbeats are most of the messages, by count, so lon
 ## Look-ups
 
 Strong look-ups had 0.8 times PostgreSQL's rate. **The benchmark was the limit:** four generator threads check about 50,000 look-ups a second each, while the servers used 3 of the 16 cores.
-With ten threads, `3f078564` reached 413,000 to 455,000 a second and `2ba38cbe` 437,000 to 445,000, so no code change gained anything. That is [2.4 times PostgreSQL](../docs/peers.md#look-ups-at-their-highest-rate) on the same machine,
+With ten threads, `3f078564` reached 413,000 to 455,000 a second and `2ba38cbe` 437,000 to 445,000, so no code change gained anything. That is [2.4 times PostgreSQL](earlier-peers.md#look-ups-at-their-highest-rate) on the same machine,
 at 60 times its median latency. Of a server's 12 µs, the row store has about half, mostly to read and decompress a block, and the owner a quarter.

@@ -87,7 +87,7 @@ A helper process that watches a robust futex would learn of the death before the
 
 ## On one machine
 
-With the ordered backlog, the slice has a median of 191 to 193 ms and a worst wait of 210 to 226, in [three runs](../docs/performance.md#the-slice-on-one-machine), so it meets both targets. The rest of this section is from before.
+With the ordered backlog, the slice has a median of 191 to 193 ms and a worst wait of 210 to 226, in [three runs](earlier-performance.md#the-slice-on-one-machine), so it meets both targets. The rest of this section is from before.
 
 The slice with ten switchovers, in three alternating pairs of runs with 30 s of warm-up. The host withheld 80 to 600 s of CPU time per run.
 

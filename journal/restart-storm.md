@@ -11,7 +11,7 @@ The script printed only the sum of failed and lost writes, which was above 0 in 
 | µs per row: servers + generator | 76 + 43; 57 + 35 | 59 + 34; 60 + 34 | |
 | p50 of a lone write on an idle pair, ms | 1.64; 1.66 | 1.65; 1.62 | no slower: met |
 
-PostgreSQL did not run again. Its [earlier rates](../docs/peers.md) were 31,000 to 43,000.
+PostgreSQL did not run again. Its [earlier rates](earlier-peers.md) were 31,000 to 43,000.
 
 ## The restart
 

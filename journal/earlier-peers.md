@@ -1,4 +1,6 @@
-# Comparison with Cassandra and PostgreSQL
+# Earlier comparisons with Cassandra and PostgreSQL
+
+The [current figures](../docs/performance.md) replace these.
 
 `benchmarks/peers/` runs Cassandra 5.0.9, PostgreSQL 18.6 and BatonDB on the same 16 cores, with the same workload and
 durability.
@@ -21,7 +23,7 @@ peer ever reached, in the [runs below](#runs) or in [earlier ones](#earlier-runs
 | look-ups, 2,048 in flight | PostgreSQL, 64 in flight | **0.59; 0.79; 0.77** | 0.59; 0.99; 0.83 | |
 | look-ups, 64 in flight | PostgreSQL | **0.25; 0.32; 0.31** | 0.25; 0.40; 0.34 | |
 
-- On a [slower machine](performance.md#method), a round of `28db45b` missed the factor of 10 with 4 clients too: 9.2 and 9.5 times
+- On a [slower machine](earlier-performance.md#method), a round of `28db45b` missed the factor of 10 with 4 clients too: 9.2 and 9.5 times
   PostgreSQL's highest rate, 5.7 with 256 clients and 2.7 with 4,000. It loaded 785,000 to 827,000 rows/s, at 14.0 to 14.8 µs.
 - BatonDB needs more requests in flight than the peers. Its rates were still rising at the highest concurrency tried.
 - The target of 12 µs of server CPU per bulk row is missed in round 1, and met in the others.
@@ -82,7 +84,7 @@ other load. In the latter, PostgreSQL's remote replicas were 70 ms away, and a l
 
 ## Through Cassandra's driver
 
-Both systems get the same [Java driver](cassandra.md), prepared statements and [method](#method), with TLS, alternately, on 16 cores of an otherwise idle machine with 32 AMD EPYC vCPUs.
+Both systems get the same [Java driver](../docs/cassandra.md), prepared statements and [method](#method), with TLS, alternately, on 16 cores of an otherwise idle machine with 32 AMD EPYC vCPUs.
 BatonDB is `74cd1ea6`. No request failed, and no answer was wrong.
 
 | workload, in flight | Cassandra, per s | BatonDB, per s | ratio, per round | p99 ms | server µs each | target |
