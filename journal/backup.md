@@ -47,3 +47,15 @@ Only the chosen designs were built. The others lost on the reasoning below, not 
 3. Idle partitions upload their heartbeats every 15 s, and an unchanged partition is copied again every day.
 4. `backup verify` cannot tell a deleted oldest base copy from an expired one once the backup is older than its retention.
 5. The random backup scenario has no accidents (restored disks, `recover`); only scripted scenarios have.
+
+## Write latency, measured again
+
+On `82801a7d`, `benchmarks/backup latency` ran with TLS, 64 partitions and 60,000 rows/s on 32 otherwise idle cores, alternately without and with a backup.
+
+| | without | with |
+| --- | --- | --- |
+| write p99, ms | 37.1, 13.4, 12.6 | 18.8, 13.5, 14.7 |
+| write p50, ms | 7.3, 7.4, 6.9 | 7.5, 6.6, 6.7 |
+| seconds that the vCPUs waited for their host | 19.7, 9.6, 1.6 | 6.7, 3.1, 1.1 |
+
+The median p99 is 10% higher, and that of the quietest pair again 16%, so **the target of under 10% is not met**. The cause is not isolated: the runs with a backup also start `baton backup status` every 7 s on the same cores.

@@ -43,3 +43,6 @@ With two of eight servers starved on one machine, one run each showed no differe
 - After the rounds' timeout of 2.5 s, the fence still follows no complete round.
 - Repeat the switchover from 40 s of lag on a quiet machine. Three runs of `39dbd754` at 4% of the peak, on six contended cores, ended 52 to 62 s after the heal without a failed write.
   They refused writes for 156 to 388 ms, and the one whose wait is known had 475 ms, with the clients on the capped link. They neither confirm nor refute the 300 ms.
+
+**From 40 s of lag,** one run on `39dbd754` (`TLS=1 HEADROOM=150 benchmarks/main-job lag 23 --duration 110s`) ended 46 s after the link was healed, but a write waited 641 ms, against a target of 300.
+The host withheld 1,608 s of CPU time while 2,348 were used, and seconds without a switchover had waits of up to 322 ms, so the run does not separate the host from the code.

@@ -124,8 +124,8 @@ Every sweep used seeds that no earlier one had. A count with a tilde is that of 
 | **`39dbd75`** | **10,000** | **2** | **10,000** | **0** |
 | near `b3135b3` | ~1,900 | 1 | | |
 
-**The goal of 20,000 passing seeds on one commit was not reached: 19,998 passed on `39dbd75`.** One failure was a wrong check, and the other a wrong error of the change feed. Both are fixed, but no sweep of that size followed.
-The sweeps from `44710f2` on failed 8 of about 33,000 seeds with accidents, five of them in the product, and each passes with its fix. No seed without accidents has failed since `f22f283`.
+**The goal of 20,000 passing seeds on one commit was not reached: 19,998 passed on `39dbd75`.** One failure was a wrong check, and the other a wrong error of the change feed. Both are fixed, and [another sweep](#the-last-sweep) followed.
+The sweeps from `44710f2` on failed 8 of about 33,000 seeds with accidents, five of them in the product, and each passes with its fix. No seed without accidents failed in them.
 Nearly every failure has a cause of its own, so more seeds will find more. Sixteen threads run 20,000 seeds in 22 minutes.
 
 Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 6400451. They were not replayed.
@@ -135,6 +135,17 @@ Seed 6104222 of `39e52b9` had the symptom of 6400822, and three seeds that of 64
 - Sweep a commit that no longer changes, until 20,000 seeds pass. At 1 failure in 4,000 seeds with accidents, that takes several rounds of fixes.
 - Four of the last five bugs of the product were in the repair after restored disks and the wait for the Standby. Sweep `ROLLBACK`, `DISK` and `BIT_FLIP` by themselves, and pause or kill a leader at each step of the repair.
 - Two servers with wrong clocks pass a leadership back and forth every 10 s.
+
+## The last sweep
+
+On `82801a7`, with all of those fixes, **19,996 of 20,000 new seeds passed**: 10,000 from 21000000 with all accidents, and 10,000 from 22000000 without. They took 11 minutes on 32 cores. All four failures are open.
+
+| seed | failure | what is known |
+| --- | --- | --- |
+| 22002312 | A second replay finds a row missing. | **A bug of the product.** A replay writes a lost row with its version less 1 (`LostKey.getSafeVersion`). A delete with exactly that version arrived after it, and won the tie, although the lost row had outranked it. The second replay restored the row. A fix needs a rule for that tie, and `ReplayCheck` must follow it. |
+| 22001108 | A replayed row "was not lost, or can overwrite a newer row". | A replay ran while the link was sending the same row again. Both wrote the same value with the same version, so the key was right. It may be a wrong check. |
+| 21000890 | A rejoin does not end within 30 s. | `status` has `APPLY_STALLED` for a leader of the Active. Not diagnosed. |
+| 21007565 | The backup does not pass the expected time. | Not diagnosed. |
 
 ## The simulator's speed
 

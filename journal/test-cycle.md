@@ -143,3 +143,5 @@ Each is one run, and the other cores were less busy during the last. **The 5 min
 2 min 56 s of it, with two JVMs. That `.ci/run` took 19.6 minutes.
 
 **Next.** Most of a short process test is the start of 16 JVMs, which a class archive would shorten. `baton-storage` is the longest step before the simulator, and grows with each model test.
+
+On `82801a7d` and a quiet machine of 32 cores, all of `.ci/run` took 14 min 10 s, and the short run 5 min 14 s beside the other suites.
